@@ -4,7 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from cases import make_friends, wait_for_link
+from cases import make_friends, start_vpn, wait_for_link
 from network import FAKETIME_PREFIX, PORT, Host, Network, wait_until
 
 DISCOVERY_PORT = 47475
@@ -94,13 +94,25 @@ def test_discovery_finds_friends_after_new_leases(network: Network) -> None:
     wait_for_link(anna, boris)
 
 
-def test_discovery_is_silent_on_another_network(network: Network) -> None:
-    anna, boris = separate_friends(network)
-    router = network.internet
-    router.configure(
+def add_router(network: Network, host: Host) -> None:
+    network.internet.configure(
         "link set bridge0 address 02:00:00:00:00:01", f"address add {ROUTER_IP}/24 dev bridge0"
     )
-    anna.configure(f"route add default via {ROUTER_IP}")
+    host.configure(f"route add default via {ROUTER_IP}")
+
+
+def replace_default_route(host: Host) -> None:
+    """Starts a VPN that keeps only a route to its server through the router."""
+    host.configure(f"route add 192.0.2.9 via {ROUTER_IP}")
+    start_vpn(host)
+
+
+def test_discovery_is_silent_on_another_network(network: Network, has_vpn: bool = False) -> None:
+    anna, boris = separate_friends(network)
+    router = network.internet
+    add_router(network, anna)
+    if has_vpn:
+        replace_default_route(anna)
     anna.start(lan_discovery=True)
     wait_for_discovery_state(anna, "running")
     anna.stop()
@@ -118,6 +130,32 @@ def test_discovery_is_silent_on_another_network(network: Network) -> None:
     assert boris.read_counter() == 0, "Anna has broadcast or dialed"
     anna.run_vesna("friend", "discover", "--enable")
     wait_for_link(anna, boris)
+
+
+def test_discovery_behind_a_vpn_is_silent_on_another_network(network: Network) -> None:
+    test_discovery_is_silent_on_another_network(network, has_vpn=True)
+
+
+def test_device_access_follows_the_router_and_not_the_vpn(network: Network) -> None:
+    anna = add_lan_host(network, "anna")
+    add_router(network, anna)
+    anna.start()
+
+    def get_state() -> str:
+        return anna.query_json("device", "list")[0]["state"]
+
+    anna.run_vesna("device", "listen", "192.168.77.11:20500")
+    replace_default_route(anna)
+    assert get_state() == "listening"
+
+    # Access that is turned on behind the VPN outlasts it, and ends behind another router.
+    anna.run_vesna("device", "listen", "192.168.77.11:20500")
+    anna.configure(f"route replace default via {ROUTER_IP}")
+    assert get_state() == "listening"
+    anna.configure("route replace default dev vpn0")
+    network.internet.configure("link set bridge0 address 02:00:00:00:00:02")
+    anna.configure("neighbour flush all")
+    assert get_state() == "other_network"
 
 
 def test_discovery_ends_after_ten_minutes_and_excludes_a_proxy(network: Network) -> None:

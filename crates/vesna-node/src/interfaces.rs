@@ -14,7 +14,7 @@ const UNROUTED_IPS: [IpAddr; 2] = [
 ];
 
 /// The main IPv4 routing table, which has no policy routes. Only Linux has this file.
-const MAIN_ROUTE_TABLE_PATH: &str = "/proc/self/net/route";
+pub(crate) const MAIN_ROUTE_TABLE_PATH: &str = "/proc/self/net/route";
 
 /// Returns the addresses at which a socket bound to the unspecified address `listen` can be reached,
 /// public ones first.

@@ -3,13 +3,19 @@
 //! Most routers use one of a few subnets, so an address does not tell a home from a café. The
 //! router's hardware address does. Whoever knows that address can imitate it.
 
+use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::thread::sleep;
 use std::time::Duration;
 
 use netdev::ipnet::Ipv4Net;
-use netdev::{Interface, MacAddr};
+use netdev::{Interface, MacAddr, NetworkDevice};
 use serde::{Deserialize, Serialize};
+
+use crate::interfaces::MAIN_ROUTE_TABLE_PATH;
+
+/// The ARP cache. Only Linux has this file.
+const ARP_TABLE_PATH: &str = "/proc/self/net/arp";
 
 /// The port of the discard service (RFC 863).
 const DISCARD_PORT: u16 = 9;
@@ -30,7 +36,7 @@ pub struct LocalNetwork {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Identity {
-    /// The hardware address of the default gateway.
+    /// The hardware address of the interface's gateway.
     Router([u8; 6]),
     /// The name of an interface without a gateway, such as a direct cable or an own hotspot.
     Interface(String),
@@ -79,7 +85,7 @@ impl LocalNetwork {
 
 /// Returns the network and the IP of each own address that `is_selected` accepts.
 fn list_networks(is_selected: impl Fn(&Ipv4Net) -> bool) -> Vec<(LocalNetwork, Ipv4Addr)> {
-    let mut interfaces = Vec::from_iter(netdev::interfaces());
+    let mut interfaces = read_interfaces();
     let unresolved = Vec::from_iter(
         list_local_addresses(&interfaces)
             .filter(|(_, address)| is_selected(address))
@@ -92,7 +98,7 @@ fn list_networks(is_selected: impl Fn(&Ipv4Net) -> bool) -> Vec<(LocalNetwork, I
             let _ = socket.and_then(|socket| socket.send_to(&[], (router_ip, DISCARD_PORT)));
         }
         sleep(ARP_DELAY);
-        interfaces = Vec::from_iter(netdev::interfaces());
+        interfaces = read_interfaces();
     }
     list_local_addresses(&interfaces)
         .filter(|(_, address)| is_selected(address))
@@ -100,6 +106,47 @@ fn list_networks(is_selected: impl Fn(&Ipv4Net) -> bool) -> Vec<(LocalNetwork, I
             Some((LocalNetwork::from_interface(own, address)?, address.addr()))
         })
         .collect()
+}
+
+/// Returns the interfaces with their routers, whether or not the default route leads there.
+fn read_interfaces() -> Vec<Interface> {
+    let mut interfaces = Vec::from_iter(netdev::interfaces());
+    let [route_table, arp_table] = [MAIN_ROUTE_TABLE_PATH, ARP_TABLE_PATH]
+        .map(|path| fs::read_to_string(path).unwrap_or_default());
+    for interface in &mut interfaces {
+        // A tunnel has no hardware addresses.
+        let has_mac = interface.mac_addr.is_some_and(|mac| mac != MacAddr::zero());
+        if has_mac && interface.gateway.as_ref().is_none_or(|router| router.ipv4.is_empty()) {
+            interface.gateway = find_router(&interface.name, &route_table, &arp_table);
+        }
+    }
+    interfaces
+}
+
+/// Returns the gateway of the most specific route on `interface_name`, with a hardware address of
+/// zero if that is unresolved. A VPN that replaces the default route keeps such a route to its server.
+fn find_router(interface_name: &str, route_table: &str, arp_table: &str) -> Option<NetworkDevice> {
+    const INCOMPLETE: &str = "0x0";
+    let parse_ip = |text| Some(Ipv4Addr::from(u32::from_str_radix(text, 16).ok()?.to_ne_bytes()));
+    let routes =
+        route_table.lines().filter_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
+            [name, _, gateway, _, _, _, _, mask, ..] if name == interface_name => {
+                Some((parse_ip(mask)?, parse_ip(gateway).filter(|ip| !ip.is_unspecified())?))
+            }
+            _ => None,
+        });
+    let (_, router_ip) = routes.max()?;
+    let mac =
+        arp_table.lines().find_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
+            [ip, _, flags, mac, _, name]
+                if name == interface_name && ip.parse() == Ok(router_ip) && flags != INCOMPLETE =>
+            {
+                mac.parse().ok()
+            }
+            _ => None,
+        });
+    let mac_addr = mac.unwrap_or(MacAddr::zero());
+    Some(NetworkDevice { mac_addr, ipv4: vec![router_ip], ipv6: Vec::new() })
 }
 
 fn list_local_addresses(interfaces: &[Interface]) -> impl Iterator<Item = (&Interface, Ipv4Net)> {
@@ -116,8 +163,6 @@ fn find_unresolved_router(interface: &Interface) -> Option<Ipv4Addr> {
 
 #[cfg(test)]
 mod tests {
-    use netdev::NetworkDevice;
-
     use super::*;
 
     fn identify_network(name: &str, address: &str, router: Option<u8>) -> Option<LocalNetwork> {
