@@ -10,7 +10,7 @@ was the easy way to its secrets.
 
 **Fix.** While a node with a passphrase is locked, that token opens what the locked page gets, and two more routes: `POST /api/shutdown`,
 and `GET /api/wipe`, which lists the completed downloads. So `stop` and `wipe --downloads` still ask for nothing. The downloads are not
-encrypted anyway. A stream that a command opened before the lock stays open.
+encrypted anyway. [Open streams](lock-leaves-a-stream-open.md) were ended later.
 
 **Rejected.** Unlocking by `VESNA_PASSPHRASE_FILE` in every command: a nightly script would then unlock the page unnoticed.
 

@@ -18,7 +18,7 @@ use ureq::{Agent, Body, BodyReader};
 
 use super::Endpoint;
 use super::proof::{self, Challenge};
-use super::types::{ErrorBody, Login, LoginCode, LoginCodeRequest};
+use super::types::{ContentToken, ContentTokenRequest, ErrorBody, LoginCode, LoginCodeRequest};
 
 /// How long a `vesna run` that a script started just before gets to publish its endpoint.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,6 +42,9 @@ pub enum ClientError {
     /// The connection ended or timed out.
     #[error("the node has stopped or does not respond")]
     Transport(#[from] ureq::Error),
+    /// A lock has ended the response.
+    #[error("the node was locked while this command ran; run `vesna unlock`, and repeat it")]
+    LockedMeanwhile,
     /// Whatever answers on the node's port has not proved to be the node.
     #[error(
         "the passphrase was not sent, since the node has stopped or another program has its port; \
@@ -162,7 +165,7 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<Lines<T>, ClientError> {
         let lines = io::BufRead::lines(self.send_request(method, path, body)?);
-        Ok(Lines { lines, item: PhantomData })
+        Ok(Lines { lines, endpoint: self.endpoint.clone(), item: PhantomData })
     }
 
     /// Requests `path` from the byte `offset` on, and returns the body and its length.
@@ -181,14 +184,11 @@ impl Client {
         Ok((body.into_reader(), len))
     }
 
-    /// Returns a URL for `path` whose token opens content only, until the page is locked.
+    /// Returns a URL whose token opens only the content at `path`, until the page is locked.
     pub fn create_content_url(&self, path: &str) -> Result<String, ClientError> {
-        let code: LoginCode = self.post("login-codes", &LoginCodeRequest { link: None })?;
-        let address = self.endpoint.address;
-        let request = Request::post(format!("http://{address}/login"));
-        let body = self.run_request(request, serde_json::to_vec(&code)?)?;
-        let login: Login = serde_json::from_reader(body.into_reader())?;
-        Ok(format!("http://{address}/api/{path}?token={}", login.content_token))
+        let request = ContentTokenRequest { path: path.to_owned() };
+        let ContentToken { token } = self.post("content-tokens", &request)?;
+        Ok(format!("http://{}/api/{path}?token={token}", self.endpoint.address))
     }
 
     /// Returns a URL that logs one browser in to the web page, and shows it `link`.
@@ -268,14 +268,26 @@ impl Connector for SingleUseConnector {
 /// The objects of a streamed response.
 pub struct Lines<T> {
     lines: io::Lines<BufReader<BodyReader<'static>>>,
+    endpoint: Endpoint,
     item: PhantomData<T>,
+}
+
+impl<T> Lines<T> {
+    /// A response that is cut short has no cause. The answer to the next request has one.
+    fn explain_failure(&self, error: io::Error) -> ClientError {
+        let client = Client::new(self.endpoint.clone());
+        match client.get::<serde_json::Value>("startup") {
+            Ok(startup) if startup["state"] == "locked" => ClientError::LockedMeanwhile,
+            _ => ClientError::Transport(error.into()),
+        }
+    }
 }
 
 impl<T: DeserializeOwned> Iterator for Lines<T> {
     type Item = Result<T, ClientError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let line = self.lines.next()?.map_err(|error| ClientError::Transport(error.into()));
+        let line = self.lines.next()?.map_err(|error| self.explain_failure(error));
         Some(line.and_then(|line| serde_json::from_str(&line).map_err(ClientError::from_response)))
     }
 }

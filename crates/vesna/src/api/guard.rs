@@ -8,12 +8,13 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
+use ring::hmac;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::sync::watch;
@@ -64,6 +65,8 @@ pub(super) struct Guard {
     /// The key of [`super::proof`]. Clients hold it, and never send it.
     proof_key: String,
     page_access: Mutex<PageAccess>,
+    /// Changes at each lock with a passphrase, which ends the owner's responses too.
+    owner_revocation: watch::Sender<()>,
 }
 
 /// Everything that browsers hold. Replacing it revokes all of that.
@@ -71,6 +74,8 @@ struct PageAccess {
     token: String,
     /// Opens content only, because an `<audio>` element has to carry it in a URL.
     content_token: String,
+    /// Signs the tokens that open one resource each, for players outside the browser.
+    resource_key: hmac::Key,
     login_codes: VecDeque<PendingLogin>,
     /// Whether `token` opens only [`LOCKED_PAGE_ROUTES`], and the owner's token only those and
     /// [`LOCKED_OWNER_ROUTES`].
@@ -91,7 +96,8 @@ struct PendingLogin {
 /// Who has sent a request.
 enum Caller {
     Anonymous,
-    Owner,
+    /// The receiver changes when the node is locked with a passphrase.
+    Owner(watch::Receiver<()>),
     /// The receiver closes when the page's access is revoked.
     Page(watch::Receiver<()>),
 }
@@ -103,9 +109,14 @@ impl PageAccess {
             are_devices_locked: false,
             token: generate_secret(),
             content_token: generate_secret(),
+            resource_key: hmac::Key::new(hmac::HMAC_SHA256, generate_secret().as_bytes()),
             login_codes: VecDeque::new(),
             revocation: watch::Sender::new(()),
         }
+    }
+
+    fn compute_resource_token(&self, resource: &str) -> String {
+        hex::encode(hmac::sign(&self.resource_key, resource.as_bytes()))
     }
 }
 
@@ -115,6 +126,7 @@ impl Guard {
             token: generate_secret(),
             proof_key: generate_secret(),
             page_access: Mutex::new(PageAccess::generate(false)),
+            owner_revocation: watch::Sender::new(()),
         }
     }
 
@@ -134,6 +146,11 @@ impl Guard {
         codes.push_front(PendingLogin { code: code.clone(), expiry, link });
         codes.truncate(MAX_LOGIN_CODE_COUNT);
         code
+    }
+
+    /// Returns a token that opens only `resource`, a path below `/api/`, until the next lock.
+    pub(super) fn create_resource_token(&self, resource: &str) -> String {
+        self.lock_page_access().compute_resource_token(resource)
     }
 
     pub(super) fn redeem_login_code(&self, code: &str, now: Instant) -> Option<Login> {
@@ -156,6 +173,9 @@ impl Guard {
     pub(super) fn revoke_page_access(&self, is_locked: bool) {
         *self.lock_page_access() =
             PageAccess { are_devices_locked: true, ..PageAccess::generate(is_locked) };
+        if is_locked {
+            self.owner_revocation.send_replace(());
+        }
     }
 
     pub(super) fn is_page_locked(&self) -> bool {
@@ -210,10 +230,12 @@ impl Guard {
             if is_route_locked && !LOCKED_OWNER_ROUTES.contains(&route) {
                 return Err(StartupError::PageLocked.into());
             }
-            return Ok(Caller::Owner);
+            return Ok(Caller::Owner(self.owner_revocation.subscribe()));
         }
-        let has_content_token =
-            iter_query_tokens(request).any(|token| is_secret_equal(token, &page.content_token));
+        let has_content_token = iter_query_tokens(request).any(|token| {
+            is_secret_equal(token, &page.content_token)
+                || is_secret_equal(token, &page.compute_resource_token(resource))
+        });
         if is_secret_equal(token, &page.token)
             || (has_content_token && resource.starts_with("content/"))
         {
@@ -233,14 +255,16 @@ pub(super) async fn guard_request(
     next: Next,
 ) -> Response {
     let caller = guard.identify_caller(&request);
-    if let Ok(Caller::Owner | Caller::Page(_)) = caller
+    if let Ok(Caller::Owner(_) | Caller::Page(_)) = caller
         && let Some(authentication) = request.extensions().get::<Authentication>()
     {
         authentication.confirm();
     }
     add_default_headers(match caller {
-        Ok(Caller::Anonymous | Caller::Owner) => next.run(request).await,
-        Ok(Caller::Page(revocation)) => end_at_revocation(next.run(request).await, revocation),
+        Ok(Caller::Anonymous) => next.run(request).await,
+        Ok(Caller::Owner(revocation) | Caller::Page(revocation)) => {
+            end_at_revocation(next.run(request).await, revocation)
+        }
         Err(error) => error.into_response(),
     })
 }
@@ -262,13 +286,22 @@ pub(super) fn add_default_headers(mut response: Response) -> Response {
     response
 }
 
-/// Cuts a streamed body short when `revocation` closes. A body that is complete is left alone.
-fn end_at_revocation(response: Response, mut revocation: watch::Receiver<()>) -> Response {
+/// Aborts a streamed body when `revocation` changes or closes, so that no client takes it for a
+/// whole one. A body that is complete is left alone.
+fn end_at_revocation(response: Response, revocation: watch::Receiver<()>) -> Response {
+    let read_part = async |(mut parts, mut revocation): (BodyDataStream, watch::Receiver<()>)| {
+        let part = tokio::select! {
+            biased;
+            _ = revocation.changed() => return Err(axum::Error::new("the access is revoked")),
+            part = parts.next() => part.transpose()?,
+        };
+        Ok(part.map(|part| (part, (parts, revocation))))
+    };
     response.map(|body| match axum::body::HttpBody::size_hint(&body).exact() {
         Some(_) => body,
-        None => Body::from_stream(
-            body.into_data_stream().take_until(async move { revocation.changed().await }),
-        ),
+        None => {
+            Body::from_stream(stream::try_unfold((body.into_data_stream(), revocation), read_part))
+        }
     })
 }
 

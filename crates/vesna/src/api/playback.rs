@@ -2,7 +2,6 @@
 #![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::Path;
@@ -17,9 +16,7 @@ use vesna_node::{ContentHash, ContentStream, Download, Error, Playback};
 use super::content::{BLOCK_LEN, Part, find_media_type, refuse_range};
 use super::downloads::{DownloadItem, DownloadList};
 use super::error::ApiError;
-use super::guard::Guard;
 use super::handler::{App, AppRouter, Input, JsonResult};
-use crate::setup::StartupError;
 
 /// The most recordings that the page offers to continue.
 const MAX_BEGUN_COUNT: usize = 5;
@@ -84,7 +81,7 @@ pub(super) async fn get_stream(
     let Some(part) = Part::select(&headers, description.size) else {
         return Ok(refuse_range(description.size));
     };
-    let mut reader = RangeReader { stream, range: part.range.clone(), guard: app.guard.clone() };
+    let mut reader = RangeReader { stream, range: part.range.clone() };
     let body = if method == Method::HEAD {
         Body::empty()
     } else {
@@ -104,7 +101,6 @@ struct RangeReader {
     stream: ContentStream,
     /// The bytes that have not been read.
     range: Range<u64>,
-    guard: Arc<Guard>,
 }
 
 impl RangeReader {
@@ -114,10 +110,6 @@ impl RangeReader {
             return Ok(None);
         }
         let block = self.stream.read_block(start, BLOCK_LEN.min(end - start)).await?;
-        // The guard ends only the responses to browsers, and `vesna listen` is none.
-        if self.guard.is_page_locked() {
-            return Err(StartupError::PageLocked.into());
-        }
         self.range.start += block.bytes.len() as u64;
         Ok(Some(block.bytes))
     }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use vesna::api::Endpoint;
 
 use crate::downloads::list_downloads;
-use crate::harness::{TestNode, WAIT_TIMEOUT, start_line, wait_until};
+use crate::harness::{TestNode, WAIT_TIMEOUT, allocate_port, start_line, wait_until};
 
 pub(crate) struct Response {
     status: u16,
@@ -148,6 +148,45 @@ fn lock_revokes_every_token_code_and_stream_of_the_page() {
     events.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     events.read_to_end(&mut Vec::new()).unwrap();
     assert_eq!(send_as_owner(&node, "GET /api/status", &[], "").status, 200);
+}
+
+#[test]
+fn url_of_listen_opens_one_file_and_ends_no_lock() {
+    let node = TestNode::start();
+    let [hash, other_hash] = ["a.mp3", "b.mp3"].map(|name| node.share_file(name, name.as_bytes()));
+    node.write_file("drafts/uncut.mp3", b"uncut");
+    let directory = node.resolve_path("drafts");
+    send_as_owner(
+        &node,
+        "POST /api/shares/preview",
+        &[],
+        &json!({ "path": directory }).to_string(),
+    );
+    let preview_path = format!("content/preview?path={}", directory.join("uncut.mp3").display());
+    assert_eq!(send_as_owner(&node, &format!("GET /api/{preview_path}"), &[], "").body, "uncut");
+    node.expect_success(&["device", "listen", &format!("127.0.0.1:{}", allocate_port())]);
+    assert_eq!(send_as_owner(&node, "POST /api/lock", &[], "").status, 200);
+
+    let url = node.expect_success(&["listen", "--url", &hash]);
+    let (_, token) = url.trim().split_once("?token=").unwrap();
+    let get_status = |prefix: &str| {
+        send_request(&node, &format!("GET /api/{prefix}token={token}"), &[], "").status
+    };
+    let own_prefix = format!("content/stream/{hash}?");
+    let prefixes = [
+        own_prefix.clone(),
+        format!("content/stream/{other_hash}?"),
+        format!("content/{other_hash}?"),
+        format!("{preview_path}&"),
+    ];
+    assert_eq!(prefixes.map(|prefix| get_status(&prefix)), [200, 401, 401, 401]);
+    assert_eq!(node.query_json(&["device", "list"])[0]["state"], "locked");
+    for path in ["content/preview", "friends", ""] {
+        let body = json!({ "path": path }).to_string();
+        assert_eq!(send_as_owner(&node, "POST /api/content-tokens", &[], &body).status, 400);
+    }
+    assert_eq!(send_as_owner(&node, "POST /api/lock", &[], "").status, 200);
+    assert_eq!(get_status(&own_prefix), 401);
 }
 
 #[test]

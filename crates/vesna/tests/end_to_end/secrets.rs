@@ -123,6 +123,19 @@ fn lock_refuses_commands_until_the_passphrase_is_entered() {
 }
 
 #[test]
+fn lock_ends_a_stream_that_a_command_opened_before_it() {
+    let node = start_encrypted_node();
+    let client = Client::connect(&node.resolve_path("data")).unwrap();
+    let mut events: vesna::api::Lines<serde_json::Value> =
+        client.open_stream(ureq::http::Method::GET, "events", &()).unwrap();
+    client.post::<()>("lock", &()).unwrap();
+    let reader = std::thread::spawn(move || events.find_map(Result::err));
+    wait_until(|| reader.is_finished());
+    let error = reader.join().unwrap().unwrap().to_string();
+    assert!(error.contains("locked while this command ran"), "{error}");
+}
+
+#[test]
 fn locked_node_is_wiped_with_its_downloads_and_without_its_passphrase() {
     let mut node = start_encrypted_node();
     let hash = node.share_file("a.mp3", b"abc");
