@@ -56,6 +56,14 @@ impl DataDirectory {
         reserve::write_with_reserve(self.path(), || database.write_transaction(build_batches()))
     }
 
+    /// Calls `write`, and once more with the database's reserve freed if the disk refuses it.
+    pub(crate) fn write_with_reserve(
+        &self,
+        write: impl FnMut() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        reserve::write_with_reserve(self.path(), write)
+    }
+
     /// Returns the value of `key` in `table`.
     pub fn get_row<K: Serialize + DeserializeOwned, V: DeserializeOwned>(
         &self,

@@ -19,7 +19,7 @@ impl Handle {
     ) -> Reply<OwnCollection> {
         self.run_procedure(move |handle| {
             check_absolute_path(&path, "directory")?;
-            let library = handle.get_library().wait()?;
+            let library = handle.get_library_for_edition()?;
             if accepts_pending {
                 Ok(library.create_collection(&path, title.as_deref(), is_signed)?)
             } else {

@@ -77,7 +77,7 @@ impl Handle {
                 };
                 Ok(library.plan_export(link, |hash| records.find_downloads(hash))?)
             });
-            Ok(plan.wait()?.write(&directory, listener)?)
+            Ok(handle.get_library().wait()?.write_export(plan.wait()?, &directory, listener)?)
         })
     }
 

@@ -2,11 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vesna_deposit::FileKind;
-use vesna_store::{PublicationStatus, PublishOptions, PublishOutcome};
+use vesna_store::{Library, PublicationStatus, PublishOptions, PublishOutcome};
 
 use crate::command::Command;
 use crate::error::check_absolute_path;
@@ -57,7 +58,7 @@ impl Handle {
             if options.release_unix_s > Some(get_unix_time()) {
                 handle.wait_for_network_time()?;
             }
-            let outcome = handle.get_library().wait()?.publish_file(&path, options)?;
+            let outcome = handle.get_library_for_edition()?.publish_file(&path, options)?;
             Ok(match outcome {
                 PublishOutcome::Unreviewed { hash, disclosures } => {
                     PublishResult::Unreviewed { hash, disclosures }
@@ -72,6 +73,25 @@ impl Handle {
     /// Returns the publications that wait, the earliest first.
     pub fn list_publications(&self) -> Reply<Vec<PublicationStatus>> {
         self.query_library(|library| Ok(library.list_publications()))
+    }
+
+    /// Returns the library, and tells it which files only the custodian has and goes on offering.
+    pub(super) fn get_library_for_edition(&self) -> Result<Arc<Library>, Error> {
+        let library = self.get_library().wait()?;
+        let mut hashes = HashSet::new();
+        if library.has_custodian() {
+            for listed in self.list_deposited_files(0, usize::MAX).wait()?.files {
+                let is_shown = matches!(
+                    listed.state,
+                    DepositedFileState::Waiting | DepositedFileState::Released
+                );
+                if is_shown && (listed.is_missing || listed.is_pinned) {
+                    hashes.insert(listed.file.hash);
+                }
+            }
+        }
+        library.set_custodian_only_hashes(hashes);
+        Ok(library)
     }
 
     /// Gives the library the friends' present time. The loop's periodic reading may be out of date.

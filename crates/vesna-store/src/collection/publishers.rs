@@ -7,8 +7,10 @@
 //! exact time, which outranks whatever the former directory signed on that day.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{Zeroize, Zeroizing};
@@ -67,7 +69,24 @@ struct Document {
     /// here so that a backup has them.
     #[serde(default)]
     redirects: Vec<Announcement>,
+    /// The key that replaces `own_seed` once the library has stored its redirect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    next_key: Option<NextKey>,
     known: Vec<KnownPublisher>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct NextKey {
+    seed: [u8; 32],
+    /// The serial with which it has signed the user's editions again.
+    serial: u64,
+    redirect: Announcement,
+}
+
+impl Drop for NextKey {
+    fn drop(&mut self) {
+        self.seed.zeroize();
+    }
 }
 
 impl Drop for Document {
@@ -87,6 +106,8 @@ pub struct Publishers {
     directory: DataDirectory,
     identity_path: PathBuf,
     document: SharedDocument<Document>,
+    /// The user's public key in a version of the document, since the event loop asks for it.
+    cached_key: Mutex<(Weak<Document>, Option<PublisherKey>)>,
 }
 
 /// Gives the stopped node of a test network in `directory` the publishing key of `seed`.
@@ -123,6 +144,7 @@ impl Publishers {
             directory: directory.clone(),
             identity_path: directory.get_file_path(IDENTITY),
             document,
+            cached_key: Mutex::default(),
         })
     }
 
@@ -174,7 +196,14 @@ impl Publishers {
 
     /// Returns the user's own key, if the user has one.
     pub fn get_own_key(&self) -> Option<PublisherKey> {
-        self.get_signing_key().ok().map(|key| key.public_key())
+        let document = self.document.get_snapshot();
+        let mut cached_key = self.cached_key.lock();
+        if !Weak::ptr_eq(&cached_key.0, &Arc::downgrade(&document)) {
+            let key =
+                document.own_seed.as_ref().map(|seed| SigningKey::from_seed(seed).public_key());
+            *cached_key = (Arc::downgrade(&document), key);
+        }
+        cached_key.1
     }
 
     /// Returns whether the user has a key that was never exported, and that `backup_document`, a
@@ -233,7 +262,7 @@ impl Publishers {
                 return Err(PublisherError::PublishingKeyExists.into());
             }
             (document.is_exported, document.directory_created_at) = (true, None);
-            document.redirects = redirects;
+            (document.redirects, document.next_key) = (redirects, None);
             document.last_serial = document.last_serial.max(last_serial);
             Ok(SigningKey::from_seed(seed).public_key())
         })
@@ -260,22 +289,54 @@ impl Publishers {
         self.document.get_snapshot().redirects.clone()
     }
 
-    /// Replaces the user's key, which is that of `old_signer`, by a new one that it redirects to.
-    pub(crate) fn replace_key(&self, old_signer: &Signer) -> Result<Edition, Error> {
+    /// Returns whether `key` is the user's, or was before a redirect.
+    pub(crate) fn has_used_key(&self, key: PublisherKey) -> bool {
+        let document = self.document.get_snapshot();
+        document.redirects.iter().any(|redirect| redirect.key == key)
+            || self.get_own_key() == Some(key)
+    }
+
+    /// Stores a new key beside the user's, which is that of `old_signer`. Returns the redirect to it,
+    /// and its first signer. Nothing else changes before [`Self::activate_next_key`].
+    pub(crate) fn prepare_next_key(
+        &self,
+        old_signer: &Signer,
+        now: SystemTime,
+    ) -> Result<(Edition, Signer), Error> {
         let seed = SigningKey::derive_seed(self.generate_seed()?);
-        let target = SigningKey::from_seed(&seed).public_key();
-        let redirect = Edition::sign_redirect(&old_signer.key, old_signer.serial, target);
+        let (key, serial) = (SigningKey::from_seed(&seed), self.compute_clock_serial(now).max(1));
+        let redirect = Edition::sign_redirect(&old_signer.key, old_signer.serial, key.public_key());
         self.document.update(|document| {
-            if !std::mem::take(&mut document.is_exported) {
+            if !document.is_exported {
                 return Err(PublisherError::KeyNotExported.into());
             }
             if document.redirects.len() + 1 >= MAX_KEY_COUNT {
                 return Err(PublisherError::TooManyRedirects.into());
             }
-            (document.own_seed, document.last_serial) = (Some(seed), 0);
-            document.redirects.push(redirect.announcement.clone());
-            Ok(redirect)
+            document.next_key =
+                Some(NextKey { seed, serial, redirect: redirect.announcement.clone() });
+            Ok((redirect, Signer { key, serial }))
         })
+    }
+
+    /// Replaces the user's key by the prepared one if `is_stored` holds for the redirect to it, and
+    /// returns that key then.
+    pub(crate) fn activate_next_key(
+        &self,
+        is_stored: impl Fn(&Announcement) -> bool,
+    ) -> Result<Option<PublisherKey>, Error> {
+        let next_key = self.document.get_snapshot().next_key.clone();
+        let Some(next) = next_key.filter(|next| is_stored(&next.redirect)) else { return Ok(None) };
+        // The transaction with the redirect may have filled the disk.
+        self.directory.write_with_reserve(|| {
+            self.document.update(|document| {
+                (document.own_seed, document.last_serial) = (Some(next.seed), next.serial);
+                (document.is_exported, document.next_key) = (false, None);
+                document.redirects.push(next.redirect.clone());
+                Ok(())
+            })
+        })?;
+        Ok(self.get_own_key())
     }
 
     /// Erases the user's key. The next signature draws a new one.
@@ -283,6 +344,7 @@ impl Publishers {
         self.document.update(|document| {
             document.own_seed.zeroize();
             document.redirects.clear();
+            document.next_key = None;
             // A serial that continued the old key's would link the two.
             (document.is_exported, document.last_serial) = (false, 0);
             Ok(())

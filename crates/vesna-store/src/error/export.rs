@@ -19,6 +19,10 @@ pub enum ExportError {
     ExportTooLarge { path: PathBuf, missing_mb: u64 },
     #[error("{path:?} is damaged, edited or unreadable, so the export lacks it")]
     ExportSourceChanged { path: PathBuf },
+    #[error(
+        "{name:?} was withdrawn during the export, which has stopped; the disk may have its name or a copy, so delete the export there and repeat it"
+    )]
+    ExportWithdrawn { name: String },
     #[error("{path:?} has a newer edition than this node; import it first")]
     ExportIsNewer { path: PathBuf },
     #[error("neither {path:?} nor a directory in it has an exported collection")]
@@ -49,6 +53,7 @@ impl ExportError {
             Self::ExportTooLarge { .. } => ErrorKind::DiskFull,
             Self::ExportSourceChanged { .. } | Self::ImportInterrupted { .. } => ErrorKind::Io,
             Self::ExportIsNewer { .. }
+            | Self::ExportWithdrawn { .. }
             | Self::ExportSuperseded { .. }
             | Self::ExportKeyRetired { .. } => ErrorKind::Conflict,
             Self::ExportUnsigned

@@ -365,14 +365,16 @@ impl Transaction<'_> {
         if slot.is_none_or(|slot| slot.status.offer != Visibility::ByName) {
             self.effect.accepted.push(file.hash);
         }
-        let old_hash = slot.and_then(|slot| Some(slot.facts.entry?.hash));
-        self.effect.replaced.extend(old_hash.filter(|&hash| hash != file.hash));
+        let old_entry = slot.and_then(|slot| slot.facts.entry).filter(|old| old.hash != file.hash);
+        let old_hash = old_entry.map(|old| old.hash);
+        self.effect.replaced.extend(old_hash);
+        self.corrected_contents.extend(old_entry.map(|old| (old.hash, Some(old.size))));
         if table.find_known_path(path).is_some() {
             self.known_paths.push((self.rules.key.hash_path(path), None));
         }
         let has_other_path = table.find_by_hash(&file.hash).nth(1).is_some();
         drop(table);
-        self.record_replacement(path, old_hash.filter(|&hash| hash != file.hash));
+        self.record_replacement(path, old_hash);
         if has_other_path && self.copied_hashes.insert(file.hash) {
             self.remove_deleted_entries(&file.hash, devices);
         }

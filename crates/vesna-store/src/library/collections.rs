@@ -12,6 +12,7 @@ mod deposit;
 mod export;
 mod fetched;
 mod following;
+mod members;
 mod offering;
 mod programme;
 mod record;
@@ -22,6 +23,7 @@ mod state;
 mod storage;
 mod titles;
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -87,6 +89,8 @@ pub(super) struct Collections {
     rules_revision: AtomicU64,
     /// Whether a deposit needs the editions that have a successor.
     keeps_history: AtomicBool,
+    /// See [`Library::set_custodian_only_hashes`].
+    custodian_only_hashes: RwLock<HashSet<ContentHash>>,
     known_editions: RwLock<Arc<KnownEditions>>,
     known_editions_writer: Mutex<()>,
     /// What the disk has refused to store in `known_editions`, one element for each link.
@@ -103,6 +107,7 @@ impl Collections {
             revision: AtomicU64::new(0),
             rules_revision: AtomicU64::new(0),
             keeps_history: AtomicBool::new(false),
+            custodian_only_hashes: RwLock::default(),
             known_editions: RwLock::new(Arc::new(known_editions)),
             known_editions_writer: Mutex::default(),
             unsaved_resolutions: Mutex::default(),
@@ -157,7 +162,9 @@ impl Library {
     /// that have left the shares. A second call changes nothing.
     pub(super) fn prune_collections(&self) -> Result<(), Error> {
         self.update_offerings(Ending::Withdrawn, |offerings| {
+            self.finish_redirect(offerings)?;
             self.prune_fetched_collections(offerings);
+            self.adopt_fetched_collections(offerings)?;
             for offering in offerings {
                 if let Some(record) = self.revise_collection(offering)? {
                     *offering = Offering::new(record);

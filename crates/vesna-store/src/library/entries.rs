@@ -84,14 +84,29 @@ impl Library {
         self.iter_slots(root, LibraryEntry::from_slot).for_each(visit);
     }
 
-    /// Returns whether `hash` is excluded, with or without an entry.
+    /// Returns whether `hash` is withdrawn, with or without an entry.
     pub fn is_content_withdrawn(&self, hash: &ContentHash) -> bool {
-        self.table.read().find_exclusion(hash).is_some()
+        self.table.read().find_exclusion(hash).is_some_and(Exclusion::is_withdrawal)
+    }
+
+    /// Returns whether a correction has replaced `hash`, and no command has named it since.
+    pub fn is_content_replaced(&self, hash: &ContentHash) -> bool {
+        self.table.read().find_exclusion(hash).is_some_and(|exclusion| exclusion.is_replaced)
+    }
+
+    /// Returns whether `hash` may be listed or exported now: it is not withdrawn or replaced, and
+    /// does not wait for the time of a publication. No command changes that during a signature.
+    pub fn is_content_disclosable(&self, hash: &ContentHash) -> bool {
+        let table = self.table.read();
+        table.find_exclusion(hash).is_none() && !table.rules().is_embargoed(hash)
     }
 
     /// Returns whether `hash` is excluded, and the user has not chosen to keep it in own catalogs.
     pub(crate) fn needs_unlisting(&self, hash: &ContentHash) -> bool {
-        self.table.read().find_exclusion(hash).is_some_and(|exclusion| !exclusion.is_kept_listed)
+        self.table
+            .read()
+            .find_exclusion(hash)
+            .is_some_and(|exclusion| exclusion.is_withdrawal() && !exclusion.is_kept_listed)
     }
 
     /// Records that own catalogs go on listing those of `hashes` that are excluded.

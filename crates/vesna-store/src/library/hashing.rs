@@ -136,6 +136,20 @@ impl Library {
         });
     }
 
+    /// Hashes the file at `path` and stores its tree, whatever the rules say. It reads no tags, and
+    /// changes no slot.
+    pub(super) fn read_named_file(&self, path: &Path) -> io::Result<ScannedFile> {
+        let stat = FileStat::read(path).ok_or(io::ErrorKind::NotFound)?;
+        if list_paths_open_for_writing().contains(path.as_os_str()) {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
+        let path = path.as_os_str().into();
+        let job = Job { path, stat, entry: None, is_shared: false, previous: None };
+        Ok(self
+            .run_job(&job, &mut Vec::new(), &mut TagReader::default(), &Progress::new(&|_| {}))?
+            .file)
+    }
+
     fn create_job(&self, path: &Arc<OsStr>) -> Option<Job> {
         let table = self.table.read();
         let slot = table.find_by_path(path)?;

@@ -12,7 +12,7 @@ use super::Library;
 use super::file_stat::FileStat;
 use super::file_table::Slot;
 use super::rules::Rules;
-use super::state::{AcceptedFile, ShareRule};
+use super::state::{AcceptedFile, Exclusion, ShareRule};
 use super::status::{Observation, Visibility};
 use super::transaction::Transaction;
 
@@ -198,7 +198,8 @@ impl Library {
     fn list_paths(&self, hash: &ContentHash, is_match: impl Fn(&Slot) -> bool) -> Vec<PathBuf> {
         let table = self.table.read();
         let slots = table.find_by_hash(hash).filter(|slot| is_match(slot));
-        let slots = slots.filter(|_| table.find_exclusion(hash).is_none());
+        let slots =
+            slots.filter(|_| !table.find_exclusion(hash).is_some_and(Exclusion::is_withdrawal));
         slots.map(|slot| slot.path().to_owned()).collect()
     }
 }

@@ -1,12 +1,13 @@
 //! `publish`: accepts one file and signs the edition of its programme, at a given time.
 //!
-//! The command commits one [`Publication`]. The acceptance and the signature follow from that row,
-//! also after a crash. A node that serves its own library takes both steps at the row's time, so
-//! nothing else needs to know of it. With a custodian it takes them at once, and the custodian waits.
+//! The acceptance and the edition are one transaction. A node that serves its own library commits
+//! it at the time of the stored [`Publication`], so nothing else needs to know of that row. With a
+//! custodian it commits it at once, and the custodian waits.
 
 mod embargo;
 mod review;
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -16,12 +17,14 @@ use vesna_proto::ContentHash;
 pub(super) use self::embargo::NetworkTime;
 pub(super) use self::review::erase_accepted_values;
 use super::acceptance::{HashedFile, ShareDevices};
-use super::hashing::Progress;
+use super::cache::ScannedFile;
 use super::hidden_names::HiddenNameGuard;
 use super::paths::{restore_case, serialize_path_lossily};
 use super::rules::Rules;
+use super::schedule::CommandScope;
 use super::state::Publication;
 use super::status::Observation;
+use super::transaction::Transaction;
 use super::walk::find_walk_root;
 use super::{Disclosure, Library, names};
 use crate::error::PublicationError;
@@ -105,6 +108,12 @@ impl Rules {
             .any(|own| !own.is_due && (own.path == path || Some(own.hash) == hash))
     }
 
+    /// Returns whether `hash` has publications, and the time of none has come.
+    pub(super) fn is_embargoed(&self, hash: &ContentHash) -> bool {
+        let publications = self.publications.iter().filter(|own| own.hash == *hash);
+        publications.map(|own| own.is_due).max() == Some(false)
+    }
+
     fn is_auto_share(&self, path: &Path) -> bool {
         self.find_share(path).is_some_and(|share| share.is_auto)
     }
@@ -112,7 +121,7 @@ impl Rules {
 
 impl Library {
     /// Publishes the file at `path` in the signed collection that is nearest above it. It accepts no
-    /// other file. After an error, nothing is public, unless only the signature has failed.
+    /// other file. After an error, nothing has changed.
     pub fn publish_file(
         &self,
         path: &Path,
@@ -120,9 +129,27 @@ impl Library {
     ) -> Result<PublishOutcome, Error> {
         let _guard = self.publication_retry_time.lock();
         let path = self.resolve_episode(path)?;
-        let (directory, title, is_new) = self.find_programme(&path, options.title.as_deref())?;
-        let review = self.review_file(&path, &directory)?;
-        let (hash, now_unix_s) = (review.hash, self.get_unix_time());
+        let scope = CommandScope { root: path.clone(), named_paths: HashSet::new() };
+        let _command = self.schedule.start_command(scope);
+        self.prune_collections()?;
+        let programme = self.find_programme(&path, options.title.as_deref())?;
+        let _trees = self.cache.retain_trees();
+        let review = self.review_file(&path, &programme.0)?;
+        let hash = review.file.hash();
+        let result = self.publish_reviewed_file(review, programme, options);
+        self.delete_tree_if_unused(&hash);
+        result
+    }
+
+    /// Publishes the file of `review` in `programme`, which is a result of [`Self::find_programme`].
+    fn publish_reviewed_file(
+        &self,
+        review: review::Review,
+        programme: (PathBuf, String, bool),
+        options: PublishOptions,
+    ) -> Result<PublishOutcome, Error> {
+        let ((directory, title, is_new), path) = (programme, review.file.path().to_owned());
+        let (hash, now_unix_s) = (review.file.hash(), self.get_unix_time());
         if !(review.disclosures.is_empty()
             || options.accepts_flagged
             || options.reviewed_hash == Some(hash))
@@ -146,20 +173,20 @@ impl Library {
             is_signed: false,
             is_restored: false,
         };
-        self.store_publication(&publication, review)?;
-        self.index_path(&path, &Progress::new(&|_| {}))?;
-        // The row stays, and keeps other commands from accepting the finished file.
-        if self.find_hashed_file(&publication).is_none() {
-            return Err(PublicationError::PublicationChanged { path }.into());
+        // No deposit ends before the commit, so nothing is accepted for a custodian that has gone.
+        let custodian_guard = self.custodian_lock.lock();
+        let is_signed = publication.is_due || self.has_custodian();
+        if is_signed {
+            self.sign_publication(&publication, |transaction| {
+                self.insert_publication(transaction, &publication, review)
+            })?;
+        } else {
+            let mut transaction = self.begin_transaction();
+            self.insert_publication(&mut transaction, &publication, review)?;
+            transaction.commit()?;
         }
-        if let Err(error) = self.check_hidden_names(&self.get_rules(), &path) {
-            return self.update_publication(&publication, |_| false).and(Err(error));
-        }
-        let mut status = self.describe_publication(&publication);
-        if publication.is_due || self.has_custodian() {
-            self.complete_publication(&publication)?;
-            status.stage = PublicationStage::Signed;
-        }
+        drop(custodian_guard);
+        let status = self.describe_publication(&Publication { is_signed, ..publication });
         self.events.push(Event::LibraryChanged);
         Ok(PublishOutcome::Stored(status, link))
     }
@@ -202,11 +229,8 @@ impl Library {
                     !is_expired
                 });
             }
-            if !(publication.is_signed || publication.is_restored)
-                && (is_due || self.has_custodian())
-                && self.find_hashed_file(&publication).is_some()
-            {
-                result = result.and_then(|()| self.complete_publication(&publication));
+            if !(publication.is_signed || publication.is_restored) {
+                result = result.and_then(|()| self.complete_publication(&publication, is_due));
             }
             if let Err(error) = result {
                 tracing::warn!(cause = ?error.kind(), "cannot complete a publication");
@@ -232,14 +256,15 @@ impl Library {
         }
     }
 
-    /// Commits `publication` in place of those of its path and its content, with the accepted values.
-    fn store_publication(
+    /// Adds `publication` and the accepted values to `transaction`, and returns the reviewed file.
+    /// It replaces the publication of its path, and those of its content that no longer wait.
+    fn insert_publication(
         &self,
+        transaction: &mut Transaction<'_>,
         publication: &Publication,
         review: review::Review,
-    ) -> Result<(), Error> {
+    ) -> Result<ScannedFile, Error> {
         let Publication { path, hash, .. } = publication;
-        let mut transaction = self.begin_transaction();
         // A custodian may have the earlier time, and may not get the new one before that.
         let is_accepted =
             self.find_entry(hash).is_some() && transaction.find_exclusion(hash).is_none();
@@ -255,48 +280,81 @@ impl Library {
                 PublicationError::PublicationAccepted { path }.into()
             });
         }
+        // Its directory may have been withdrawn while the file was read.
+        self.resolve_episode(path)?;
+        let file = review.file.clone();
         self.store_accepted_values(review, &mut transaction.other_changes)?;
         transaction.rules.set_withdrawn(path, false);
-        transaction.rules.publications.retain(|old| old.path != *path && old.hash != *hash);
+        self.check_hidden_names(&transaction.rules, path)?;
+        let is_replaced = |old: &mut Publication| {
+            let is_waiting = !(old.is_restored || (old.is_due && old.is_signed));
+            old.path == *path || (old.hash == *hash && !(is_waiting && old.path.exists()))
+        };
+        let replaced = transaction.rules.publications.extract_if(.., is_replaced);
+        let earlier_versions = replaced.filter(|old| old.hash != *hash && !old.is_signed);
+        transaction.corrected_contents.extend(earlier_versions.map(|old| (old.hash, None)));
         transaction.rules.publications.push(publication.clone());
         transaction.changed_roots.push(path.clone());
-        transaction.commit()
+        transaction.scanned_file = Some(file.clone());
+        Ok(file)
     }
 
-    /// Accepts the file of `publication`, and signs the edition of its programme.
-    fn complete_publication(&self, publication: &Publication) -> Result<(), Error> {
+    /// Signs the stored `publication` if a scan has found its file, and if it `is_due` or a
+    /// custodian keeps its time.
+    fn complete_publication(&self, publication: &Publication, is_due: bool) -> Result<(), Error> {
         let Publication { path, hash, directory, title, .. } = publication;
-        let mut transaction = self.begin_transaction();
-        let file = self.find_hashed_file(publication);
-        let Some(file) =
-            file.filter(|_| transaction.rules.publications.iter().any(|own| own.path == *path))
-        else {
-            return Err(PublicationError::PublicationChanged { path: path.clone() }.into());
-        };
-        // A withdrawal erases the row, so any exclusion is older than the command.
-        if transaction.find_exclusion(hash).is_some() {
-            transaction.exclusions.insert(*hash, None);
+        // A deposit that is ending holds the lock. The next poll tries again.
+        let Some(_guard) = self.custodian_lock.try_lock() else { return Ok(()) };
+        // A custodian has one time for each content, so a rerun is signed here at its own time.
+        let is_first =
+            self.find_release_time(hash).is_none_or(|it| it.unix_s >= publication.unix_s);
+        if !(is_due || (is_first && self.has_custodian())) {
+            return Ok(());
         }
+        let Some(mut file) = self.find_hashed_file(publication) else { return Ok(()) };
         let programme = self.find_programme(path, Some(title))?;
         if !publication.is_new && programme != (directory.clone(), title.clone(), false) {
-            // The user has removed the collection, or revoked its key.
-            drop(transaction);
-            return self.update_publication(publication, |_| false);
+            // The user has removed the collection, or revoked its key. The embargo holds.
+            return if is_due { self.update_publication(publication, |_| false) } else { Ok(()) };
         }
-        self.check_hidden_names(&transaction.rules, path)?;
-        transaction.effect.named.push(*hash);
-        transaction.insert_entry(&file, &mut ShareDevices::default());
-        transaction.commit()?;
-        self.describe_accepted_files(path);
-        self.publish_collection(directory, Some(title), true)?;
-        let mut transaction = self.begin_transaction();
-        for own in
-            transaction.rules.publications.iter_mut().filter(|own| own.directory == *directory)
-        {
-            own.is_new = false;
-            own.is_signed = own.is_signed || own.path == *path;
+        if !file.has_current_tags() {
+            file = self.review_file(path, directory)?.file;
         }
-        transaction.commit()
+        self.prune_collections()?;
+        self.sign_publication(publication, |transaction| {
+            let is_stored = transaction.rules.publications.iter().any(|own| own.path == *path);
+            if !is_stored || file.hash() != *hash || !file.is_unchanged_on_disk() {
+                return Err(PublicationError::PublicationChanged { path: path.clone() }.into());
+            }
+            self.check_hidden_names(&transaction.rules, path)?;
+            transaction.scanned_file = Some(file.clone());
+            Ok(file)
+        })
+    }
+
+    /// Accepts the file that `prepare` returns, and signs the edition of the programme of
+    /// `publication`, in the transaction that `prepare` gets.
+    fn sign_publication(
+        &self,
+        publication: &Publication,
+        prepare: impl FnOnce(&mut Transaction<'_>) -> Result<ScannedFile, Error>,
+    ) -> Result<(), Error> {
+        let Publication { path, hash, directory, title, .. } = publication;
+        self.publish_episode(directory, title, |transaction| {
+            let file = prepare(transaction)?;
+            // A withdrawal erases the row, so any exclusion is older than the command.
+            if transaction.find_exclusion(hash).is_some() {
+                transaction.exclusions.insert(*hash, None);
+            }
+            transaction.effect.named.push(*hash);
+            transaction.insert_entry(&HashedFile::from(&file), &mut ShareDevices::default());
+            let publications = transaction.rules.publications.iter_mut();
+            for own in publications.filter(|own| own.directory == *directory) {
+                own.is_new = false;
+                own.is_signed = own.is_signed || own.path == *path;
+            }
+            Ok(file)
+        })
     }
 
     /// Fails if the file at `path` may be in a renamed directory whose name a share hides.
@@ -323,11 +381,11 @@ impl Library {
     }
 
     /// Returns the file of `publication`, if a scan has found its content at its path.
-    fn find_hashed_file(&self, publication: &Publication) -> Option<HashedFile> {
+    fn find_hashed_file(&self, publication: &Publication) -> Option<ScannedFile> {
         let table = self.table.read();
         let facts = &table.find_by_path(publication.path.as_os_str())?.facts;
         let file = facts.scanned.as_ref().filter(|_| facts.observation == Observation::Current)?;
-        (file.hash() == publication.hash).then(|| file.into())
+        (file.hash() == publication.hash).then(|| file.clone())
     }
 
     fn describe_publication(&self, publication: &Publication) -> PublicationStatus {

@@ -190,7 +190,7 @@ impl Request {
         }
         let mut exclusion = exclusion.clone();
         exclusion.paths.retain(|path| !self.readmitted_paths.contains(path));
-        (!exclusion.paths.is_empty() && !self.is_named(path)).then_some(exclusion)
+        (exclusion.covers_copies() && !self.is_named(path)).then_some(exclusion)
     }
 
     pub(super) fn is_named(&self, path: &Path) -> bool {

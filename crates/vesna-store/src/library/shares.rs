@@ -117,7 +117,7 @@ impl Library {
     /// or a download outside the shares. Only a withdrawal applies to the content at other paths.
     pub fn is_file_withheld(&self, path: &Path, hash: &ContentHash) -> bool {
         let path = resolve_path(path);
-        self.is_content_withdrawn(hash)
+        !self.is_content_disclosable(hash)
             || self.is_path_withdrawn(&path)
             || match self.find_share(&path) {
                 Some(_) => !self.is_accepted(&path, hash),

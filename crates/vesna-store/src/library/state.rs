@@ -120,9 +120,12 @@ pub struct Publication {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exclusion {
     /// The withdrawals that cover it, by their paths. It ends when commands have named each of
-    /// those, or a file with the content. If it is empty, the content has only left with its share,
-    /// and any command accepts it.
+    /// those, or a file with the content. If it is empty and `is_replaced` is not set, the content
+    /// has only left with its share, and any command accepts it.
     pub paths: Vec<KeyedHash>,
+    /// Whether a correction has replaced it. That ends only when a command names a file with it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replaced: bool,
     /// The content's size, by which a preview selects the files that it hashes.
     pub size: Option<KeyedHash>,
     /// Whether the user has chosen, after the last withdrawal, that own catalogs go on listing it.
@@ -131,6 +134,19 @@ pub struct Exclusion {
     /// The number of the transaction that last added to it, or 0 if that was in an earlier run.
     #[serde(skip)]
     pub serial: u64,
+}
+
+impl Exclusion {
+    /// Returns whether a command on a directory skips the content, and its copies are not offered.
+    pub(super) fn covers_copies(&self) -> bool {
+        self.is_replaced || !self.paths.is_empty()
+    }
+
+    /// Returns whether more than a correction has ended the content. Otherwise it stays in the last
+    /// edition until the next one retracts it, and a custodian keeps it and obeys its pin.
+    pub(super) fn is_withdrawal(&self) -> bool {
+        !self.is_replaced || !self.paths.is_empty()
+    }
 }
 
 /// A path that `--auto` has declined, or whose entry was withdrawn.

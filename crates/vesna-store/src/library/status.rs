@@ -147,7 +147,7 @@ pub(super) fn compute_status<'a>(
     }
 
     let exclusion = content.and_then(|file| find_exclusion(&file.hash()));
-    let is_withdrawn_copy = exclusion.is_some_and(|exclusion| !exclusion.paths.is_empty());
+    let is_withdrawn_copy = exclusion.is_some_and(Exclusion::covers_copies);
     let mut offer = Visibility::None;
     if let Some((held, file)) = facts.held.as_ref().zip(content)
         && let Some(until_unix_s) = held.offered_until_unix_s

@@ -22,6 +22,7 @@ use super::rules::Rules;
 use super::state::{
     AcceptedFile, ENTRIES, EXCLUSIONS, EntryPath, Exclusion, KEY, KNOWN_PATHS, KnownPath,
 };
+use super::status::Observation;
 use crate::{Changeset, Error};
 
 /// The rows that are encoded at once. Each batch may write every page of the database, so a larger
@@ -72,7 +73,7 @@ pub(super) struct Journal {
 }
 
 impl Journal {
-    pub(super) fn list_listeners(&self) -> Vec<Arc<dyn CommandListener>> {
+    fn list_listeners(&self) -> Vec<Arc<dyn CommandListener>> {
         self.listeners.iter().filter_map(Weak::upgrade).collect()
     }
 }
@@ -85,6 +86,10 @@ pub(super) struct Transaction<'a> {
     pub(super) entries: Vec<(Arc<OsStr>, Option<AcceptedFile>)>,
     pub(super) exclusions: BTreeMap<ContentHash, Option<Exclusion>>,
     pub(super) known_paths: Vec<(KeyedHash, Option<KnownPath>)>,
+    /// The contents that another one replaces at their paths, with their sizes if those are known.
+    pub(super) corrected_contents: Vec<(ContentHash, Option<u64>)>,
+    /// A file that the command has read itself, since a scan skips a withdrawn path.
+    pub(super) scanned_file: Option<ScannedFile>,
     /// The paths at and below which the rules have changed.
     pub(super) changed_roots: Vec<PathBuf>,
     /// The accepted contents whose other entries have been looked at.
@@ -114,6 +119,8 @@ impl Library {
             entries: Vec::new(),
             exclusions: BTreeMap::new(),
             known_paths: Vec::new(),
+            corrected_contents: Vec::new(),
+            scanned_file: None,
             changed_roots: Vec::new(),
             copied_hashes: HashSet::new(),
             checked_share_ids: HashSet::new(),
@@ -168,10 +175,40 @@ impl Transaction<'_> {
     }
 
     /// Stores the changes, and then applies them.
-    pub(super) fn commit(mut self) -> Result<(), Error> {
+    pub(super) fn commit(self) -> Result<(), Error> {
+        self.commit_with(|| {})
+    }
+
+    /// Like [`Self::commit`]. `apply_other_changes` runs after the file table has changed, and
+    /// before the listeners learn of the command.
+    pub(super) fn commit_with(mut self, apply_other_changes: impl FnOnce()) -> Result<(), Error> {
+        self.exclude_corrected_contents();
         self.store_changes(&self.encode_other_changes())?;
-        self.apply_changes();
+        self.apply_changes(apply_other_changes);
         Ok(())
+    }
+
+    /// Excludes each corrected content that no entry and no publication has after this transaction,
+    /// so that an old copy of its directory does not bring it back.
+    fn exclude_corrected_contents(&mut self) {
+        if self.corrected_contents.is_empty() {
+            return;
+        }
+        let changed_paths: HashSet<&Arc<OsStr>> =
+            self.entries.iter().map(|(path, _)| path).collect();
+        let new_hashes = self.entries.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.hash));
+        let waiting = self.rules.publications.iter().filter(|own| !own.is_signed);
+        let kept_hashes: HashSet<_> = new_hashes.chain(waiting.map(|own| own.hash)).collect();
+        for (hash, size) in std::mem::take(&mut self.corrected_contents) {
+            let has_other_entry = (self.library.table.read().find_entries(&hash))
+                .any(|slot| !changed_paths.contains(&slot.path));
+            if size != Some(0) && !has_other_entry && !kept_hashes.contains(&hash) {
+                let old = self.find_exclusion(&hash).unwrap_or_default();
+                let size = size.map(|size| self.rules.key.hash_size(size)).or(old.size);
+                let exclusion = Exclusion { is_replaced: true, size, serial: self.serial(), ..old };
+                self.exclusions.insert(hash, Some(exclusion));
+            }
+        }
     }
 
     /// Applies changes that only offer less, and returns whether they are stored.
@@ -184,7 +221,7 @@ impl Transaction<'_> {
             batches.into_iter().for_each(|batch| self.journal.unsaved_changes.append(batch));
             self.library.has_unsaved_withdrawal.store(true, Ordering::Relaxed);
         }
-        self.apply_changes();
+        self.apply_changes(|| {});
         is_saved
     }
 
@@ -243,7 +280,7 @@ impl Transaction<'_> {
 
     /// Exclusions begin before their entries go, and end after theirs have come, so that no reader
     /// finds a content that has neither.
-    fn apply_changes(&mut self) {
+    fn apply_changes(&mut self, apply_other_changes: impl FnOnce()) {
         let library = self.library;
         let has_new_rules = !self.exclusions.is_empty() || self.rules != *library.get_rules();
         let mut removed = Vec::new();
@@ -256,6 +293,9 @@ impl Transaction<'_> {
         if self.rules != *library.get_rules() {
             library.table.write().set_rules(Arc::new(self.rules.clone()));
         }
+        library.update_table(self.scanned_file.take(), |table, file| {
+            table.insert_scanned_file(file, |facts| facts.observation = Observation::Current);
+        });
         for batch in std::mem::take(&mut self.entries).chunks(MAX_BATCH_LEN) {
             library.prepare_terms(|table| {
                 let files = batch.iter().filter_map(|(path, entry)| {
@@ -294,6 +334,7 @@ impl Transaction<'_> {
             library.append_cache_records();
             library.schedule.report_change(root);
         }
+        apply_other_changes();
         self.journal.list_listeners().iter().for_each(|listener| listener.apply(&self.effect));
         library.announce_changes();
     }

@@ -337,3 +337,18 @@ fn withdrawing_an_unlisted_episode_after_a_rotation_keeps_the_collection_offered
     assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Incomplete);
     assert!(fetch_collection(&mut fixture, &own).is_ok());
 }
+
+#[test]
+fn export_stops_at_a_file_that_is_withdrawn_meanwhile() {
+    let fixture = share_series();
+    let own = create_collection(&fixture, true).unwrap();
+    let (library, stick) = (fixture.library(), fixture.get_path("stick"));
+    fs::create_dir(&stick).unwrap();
+    let plan = library.plan_export(own.claim.stable_link.unwrap(), |_| Vec::new()).unwrap();
+    let result = library.write_export(plan, &stick, &mut |_| {
+        library.remove_share(&own.path.join(EPISODES[1])).unwrap();
+        std::ops::ControlFlow::Continue(())
+    });
+    assert!(result.unwrap_err().to_string().contains("withdrawn during the export"));
+    assert!(!list_files(&stick).iter().any(|path| path.ends_with(EPISODES[1])));
+}

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
 use vesna_node::{Announcement, KnownPublisher, PublisherKey};
@@ -68,6 +68,9 @@ pub(super) enum PublisherCommand {
         /// Only save the revocation, for somebody to publish if the key is seized
         #[arg(long, short, value_name = "PATH", conflicts_with_all = ["from", "yes"])]
         output: Option<PathBuf>,
+        /// Save the revocation of the root key, which is in your links, and not of a working key
+        #[arg(long, requires = "output")]
+        root: bool,
         /// Publish a saved revocation, of any key
         #[arg(long, value_name = "PATH")]
         from: Option<PathBuf>,
@@ -144,18 +147,34 @@ pub(super) fn run_command(
             });
             Ok(())
         }
-        PublisherCommand::Revoke { output: Some(path), .. } => save_revocation(client, &path),
+        PublisherCommand::Revoke { output: Some(path), root, .. } => {
+            save_revocation(client, &path, root)
+        }
         PublisherCommand::Revoke { from, yes, .. } => {
             print_key(publish_revocation(client, from.as_deref(), yes)?)
         }
     }
 }
 
-fn save_revocation(client: &Client, path: &Path) -> Result<()> {
+/// Saves the revocation of the user's key if `is_root_expected` says rightly which key that is.
+/// After a failed redirect, the file for a working key would otherwise end the links for good.
+fn save_revocation(client: &Client, path: &Path, is_root_expected: bool) -> Result<()> {
     let revocation: Announcement = client.get("publishers/revocation")?;
     let PublisherList { root_key, .. } = client.get("publishers")?;
+    let root_key = root_key.filter(|key| *key != revocation.key);
+    match (root_key, is_root_expected) {
+        (None, false) => bail!(
+            "you have no working key, so nothing was saved; `vesna publisher redirect` makes one, \
+             and --root saves the revocation of the key in your links"
+        ),
+        (Some(_), true) => bail!(
+            "this node has a working key and not your root key, so nothing was saved; leave out \
+             --root to save the revocation of the working key"
+        ),
+        (None, true) | (Some(_), false) => {}
+    }
     NewFile::create(path)?.save(&serde_json::to_vec(&revocation)?)?;
-    let effect = match root_key.filter(|key| *key != revocation.key) {
+    let effect = match root_key {
         Some(key) => format!("your working key. Your root key {key} can then take your links over"),
         None => "the key in your links. That ends those links for good".to_owned(),
     };

@@ -34,7 +34,7 @@ fn replayed_edition_adds_no_retracted_episode() {
 fn seized_key_adds_nothing_once_the_catalog_lists_its_revocation() {
     let [seized, maintainer, mut colleague] = start_line();
     let link = get_stable_link(&publish_episode(&seized, "1.mp3"));
-    seized.expect_success(&["publisher", "revoke", "--output", "revocation"]);
+    seized.expect_success(&["publisher", "revoke", "--root", "--output", "revocation"]);
     colleague.write_file("revocation", &seized.read_file("revocation"));
     colleague.expect_success(&["publisher", "revoke", "--from", "revocation", "--yes"]);
     create_catalog(&maintainer);

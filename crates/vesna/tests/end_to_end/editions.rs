@@ -277,7 +277,7 @@ fn member_without_the_key_changes_nothing() {
     let mut offers = capture_offers(&publisher);
     fs::remove_file(publisher.resolve_path("radio/Эфир/false.mp3")).unwrap();
     let link = get_stable_link(&publish_episode(&publisher, "true.mp3"));
-    publisher.expect_success(&["publisher", "revoke", "--output", "revocation"]);
+    publisher.expect_success(&["publisher", "revoke", "--root", "--output", "revocation"]);
 
     // The member replays the old edition, and answers the link's two searches with its own key's.
     let replayed: FileInfo = serde_json::from_value(offers[0]["file"].clone()).unwrap();
@@ -388,7 +388,7 @@ fn root_key_recovers_the_link_from_a_seized_key_and_a_revocation_ends_it() {
     let [seized, listener, colleague] = &start_line();
     let link = get_stable_link(&publish_episode(seized, "1.mp3"));
     let root_path = export_key(seized);
-    seized.expect_success(&["publisher", "revoke", "--output", "revocation"]);
+    seized.expect_success(&["publisher", "revoke", "--root", "--output", "revocation"]);
     colleague.write_file("revocation", &seized.read_file("revocation"));
     seized.expect_success(&["publisher", "redirect"]);
     listener.expect_success(&["publisher", "add", "Архив", &link]);

@@ -64,6 +64,7 @@ mod operator;
 mod pending;
 mod privacy;
 #[cfg(target_os = "linux")]
+mod programmes;
 mod publications;
 mod relays;
 #[cfg(unix)]

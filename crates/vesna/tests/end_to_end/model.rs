@@ -106,6 +106,13 @@ fn library_agrees_with_the_model() {
 }
 
 #[test]
+fn library_with_publications_agrees_with_the_model() {
+    let step_count = env::var("MODEL_STEPS").map_or(60, |count| count.parse().unwrap());
+    let run = |sequence: &mut Sequence| sequence.run_steps(step_count);
+    run_sequences(0..4, Sequence::with_publications, run, |sequence| &sequence.history);
+}
+
+#[test]
 fn deposits_agree_with_the_model() {
     let run = |sequence: &mut DepositSequence| sequence.run_rounds(read_round_count());
     run_sequences(0..4, DepositSequence::new, run, |sequence| &sequence.history);

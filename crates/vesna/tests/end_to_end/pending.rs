@@ -261,6 +261,8 @@ fn renamed_share_keeps_its_names_hidden_although_new_files_have_replaced_its_ent
     node.expect_success(&["share", "accept", "radio/guests"]);
     assert_eq!(list_public_names(&node).len(), 2);
     if has_directory_id {
+        // The old talk is skipped anyway, as a version that the new one has replaced.
+        node.write_file("radio/former/Ivan/second.mp3", b"second talk");
         expect_hidden_names(&node, &["share", "accept"]);
     }
 }
@@ -282,12 +284,17 @@ fn moved_names_stay_hidden_after_the_old_path_is_shared_anew_with_other_files() 
         node.expect_success(&["share", "add", "radio/guests"]);
         node.stop_process();
         node.run(&[]);
+        // The old talk is skipped anyway, as a version that the new one has replaced.
+        node.write_file("radio/former/Ivan/second.mp3", b"second talk");
         expect_hidden_names(&node, &["share", "accept"]);
 
         node.expect_success(&["share", "add", "radio/former", "--no-directory-names"]);
+        let is_nested = moved_path == "radio/guests" && !is_copied;
+        let directory = if is_nested { "radio/former/Ivan/Ivan" } else { "radio/former/Ivan" };
+        node.expect_success(&["share", "add", &format!("{directory}/talk.mp3")]);
         node.write_file("radio/evening/2.mp3", b"second");
         node.expect_success(&["share", "accept"]);
-        assert_eq!(list_public_names(&node).len(), 4, "{moved_path} {is_copied}");
+        assert_eq!(list_public_names(&node).len(), 5, "{moved_path} {is_copied}");
     }
 }
 

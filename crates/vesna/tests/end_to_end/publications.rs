@@ -11,7 +11,7 @@ use crate::harness::{TestNode, start_line, wait_until};
 
 const SECOND_PATH: &str = "radio/Эфир/2.mp3";
 
-fn restart_after_days(node: &mut TestNode, day_count: i32) {
+pub(crate) fn restart_after_days(node: &mut TestNode, day_count: i32) {
     node.kill();
     node.set_clock_offset(day_count);
     node.run(&[]);
@@ -27,15 +27,15 @@ fn expect_refusal(node: &TestNode, arguments: &[&str], expected: &str) {
     );
 }
 
-fn list_offered_names(node: &TestNode) -> Vec<Value> {
+pub(crate) fn list_offered_names(node: &TestNode) -> Vec<Value> {
     node.query_json(&["share", "files"]).iter().map(|file| file["name"].clone()).collect()
 }
 
-fn count_listed_files(node: &TestNode) -> Value {
+pub(crate) fn count_listed_files(node: &TestNode) -> Value {
     node.query_json(&["collection", "list"])[0]["file_count"].clone()
 }
 
-fn list_stages(node: &TestNode) -> Vec<Value> {
+pub(crate) fn list_stages(node: &TestNode) -> Vec<Value> {
     node.query_json(&["publish", "--list"]).iter().map(|row| row["stage"].clone()).collect()
 }
 

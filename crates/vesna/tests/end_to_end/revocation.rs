@@ -6,12 +6,16 @@ use serde_json::{Value, json};
 use vesna_store::{SealedSnapshot, Table};
 
 use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
+use crate::downloads::connect_client;
 use crate::editions::{export_key, get_stable_link, import_key, publish_episode, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
 
 /// Lets `colleague` offer the revocation of the key with which `seized` goes on signing.
 fn publish_revocation(seized: &TestNode, colleague: &TestNode) {
-    seized.expect_success(&["publisher", "revoke", "--output", "revocation"]);
+    let has_root_key =
+        connect_client(seized).get::<Value>("publishers").unwrap()["root_key"].is_null();
+    let options: &[&str] = if has_root_key { &["--root"] } else { &[] };
+    seized.expect_success(&[&["publisher", "revoke", "--output", "revocation"], options].concat());
     colleague.write_file("revocation", &seized.read_file("revocation"));
     colleague.expect_success(&["publisher", "revoke", "--from", "revocation", "--yes"]);
 }
@@ -252,15 +256,22 @@ fn saved_revocation_says_whether_it_ends_the_links() {
     node.share_file("News/1.mp3", b"first");
     let collection = node.query_json(&["collection", "create", "radio/News", "--sign"]).remove(0);
     let root_key = collection["publisher_key"].as_str().unwrap();
-    let save_revocation = |path| {
-        let output = node.build_command(&["publisher", "revoke", "--output", path]).output();
+    let save_revocation = |options: &[&str]| {
+        let output = node.build_command(&[&["publisher", "revoke"], options].concat()).output();
         String::from_utf8(output.unwrap().stderr).unwrap()
     };
-    let notice = save_revocation("root");
+    // This is the state after a failed redirect.
+    node.expect_failure(&["publisher", "revoke", "--output", "working"], "no working key");
+    assert!(!node.resolve_path("working").exists());
+    let notice = save_revocation(&["--root", "--output", "root"]);
     assert!(notice.contains(&format!("{root_key}, which is the key in your links")), "{notice}");
     node.write_file("passphrase", b"a long passphrase of a key");
     node.expect_success(&["publisher", "export", "key", "--key-passphrase-file", "passphrase"]);
     node.expect_success(&["publisher", "redirect"]);
-    let notice = save_revocation("working");
+    node.expect_failure(
+        &["publisher", "revoke", "--root", "--output", "other"],
+        "not your root key",
+    );
+    let notice = save_revocation(&["--output", "working"]);
     assert!(notice.contains(&format!("your working key. Your root key {root_key}")), "{notice}");
 }

@@ -1,4 +1,5 @@
-//! Takes back the user's editions that only a deposit has, so that a withdrawal signs them again.
+//! Takes back the user's editions that only a deposit has, or that the user has fetched and shared
+//! again, so that a withdrawal and a redirect sign them again.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -6,7 +7,7 @@ use std::sync::Arc;
 use vesna_proto::FileInfo;
 
 use super::offering::Offering;
-use super::record::{Record, StoredEdition};
+use super::record::{Origin, Record, StoredEdition};
 use super::storage::{Ending, append_record};
 use crate::library::Library;
 use crate::{Announcement, Collection, EditionKind, Error, PublisherError};
@@ -77,6 +78,28 @@ impl Library {
             Ok(())
         })?;
         self.prune_collections()
+    }
+
+    /// Makes each offered, fetched collection that the user's key has signed the user's own, unless
+    /// the user has another one with its link.
+    pub(super) fn adopt_fetched_collections(
+        &self,
+        offerings: &mut [Arc<Offering>],
+    ) -> Result<(), Error> {
+        let own_key = self.publishers().get_own_key();
+        for index in 0..offerings.len() {
+            let fetched = offerings[index].clone();
+            if let Some(edition) = fetched.announcement.as_ref().filter(|_| !fetched.is_own())
+                && Some(edition.key) == own_key
+                && self.is_shared(&fetched)
+                && !offerings.iter().any(|own| own.is_edition_of(&edition.title))
+            {
+                self.publishers().record_signed_serial(edition.serial)?;
+                // The title is public already.
+                offerings[index] = fetched.with_origin(Origin::Own { is_title_approved: true });
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the collection of `root` was adopted without a share, and not withdrawn since.

@@ -1,17 +1,29 @@
 //! Makes the collection of a shared directory.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::OwnCollection;
 use super::offering::{Offering, decode_name, name_member};
 use super::record::{Origin, Record, StoredEdition};
 use super::revision::encode_unsigned;
-use super::state::MemberState;
 use super::storage::{Ending, append_record};
 use crate::collection::{MAX_TITLE_LEN, Signer, normalize_title};
-use crate::library::{Library, LocalFile, ShareOptions};
+use crate::library::cache::ScannedFile;
+use crate::library::transaction::Transaction;
+use crate::library::{Library, ShareOptions};
 use crate::{CollectionMember, Edition, EditionStatus, Error, StableLink};
+
+struct EditionRequest<'a> {
+    root: &'a Path,
+    title: &'a str,
+    /// Whether the user has given `title`.
+    has_title: bool,
+    is_signed: bool,
+    /// The file that `publish` accepts with the edition.
+    episode: Option<CollectionMember>,
+}
 
 impl Library {
     /// Accepts the pending files in the directory `path`, and then calls [`Self::publish_collection`].
@@ -42,30 +54,66 @@ impl Library {
         let title = title.map_or_else(|| self.get_default_title(&root), normalize_title);
         // An earlier edition must not enter the history with a withdrawn file.
         self.prune_collections()?;
-        let created = self.update_offerings(Ending::Created, |offerings| {
-            let members = self.list_members(&root)?;
-            let mut edition = encode_unsigned(&title, &members)?;
-            let mut previous =
-                offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
-            let mut corrected_editions = Vec::new();
-            let is_title_approved = self.has_hidden_names(&root, &title);
-            self.check_title(previous.as_deref(), &title, has_title, is_title_approved)?;
-            if is_signed || previous.as_ref().is_some_and(|old| old.get_own().is_some()) {
-                let moved = self.release_title(offerings, &title)?;
-                previous = previous.or(moved);
-                self.restore_redirects(offerings);
-                if let Some(previous) = &previous {
-                    corrected_editions = self.correct_editions(previous, &title, &members)?;
-                }
-                edition = self.sign_collection(&title, &members, previous.as_deref())?;
-            }
-            let mut record = Record::new(Some(&root), &title, edition);
-            record.origin = Origin::Own { is_title_approved };
-            self.inherit_editions(&mut record, previous.as_deref());
-            record.earlier_editions.extend(corrected_editions);
-            Ok(append_record(offerings, record))
+        let created = self.sign_offerings(Ending::Created, |_, offerings| {
+            let request =
+                EditionRequest { root: &root, title: &title, has_title, is_signed, episode: None };
+            self.replace_collection(offerings, request)
         })?;
         self.describe_collection(&created).ok_or(Error::NotShared { path: root })
+    }
+
+    /// Signs the next edition of the programme of `root` with the file that `accept_file` returns,
+    /// in the transaction in which that accepts it.
+    pub(in crate::library) fn publish_episode(
+        &self,
+        root: &Path,
+        title: &str,
+        accept_file: impl FnOnce(&mut Transaction<'_>) -> Result<ScannedFile, Error>,
+    ) -> Result<(), Error> {
+        self.sign_offerings(Ending::Created, |transaction, offerings| {
+            self.resolve_shared_directory(root)?;
+            let file = accept_file(transaction)?;
+            let path = name_member(root, file.path())
+                .ok_or_else(|| Error::CollectionNotInShare { path: root.to_owned() })?;
+            let depth = transaction.rules.get_directory_depth(file.path());
+            if usize::from(depth) < path.matches('/').count() {
+                return Err(Error::CollectionNeedsDirectoryNames { path: root.to_owned() });
+            }
+            let episode = Some(CollectionMember::from_file(path, &file.to_file_info()));
+            let request = EditionRequest { root, title, has_title: true, is_signed: true, episode };
+            self.replace_collection(offerings, request).map(drop)
+        })
+    }
+
+    /// Puts the edition that `request` asks for into `offerings`, in place of its predecessor.
+    fn replace_collection(
+        &self,
+        offerings: &mut Vec<Arc<Offering>>,
+        request: EditionRequest<'_>,
+    ) -> Result<Arc<Offering>, Error> {
+        let EditionRequest { root, title, has_title, is_signed, episode } = request;
+        let mut previous =
+            offerings.extract_if(.., |offering| offering.path() == Some(root)).last();
+        let is_title_approved = self.has_hidden_names(root, title);
+        let is_signed = is_signed || previous.as_ref().is_some_and(|old| old.get_own().is_some());
+        let members = self.list_next_members(root, previous.as_deref(), episode)?;
+        let mut edition = encode_unsigned(title, &members)?;
+        self.check_title(previous.as_deref(), title, has_title, is_title_approved)?;
+        let mut corrected_editions = Vec::new();
+        if is_signed {
+            let moved = self.release_title(offerings, title)?;
+            previous = previous.or(moved);
+            self.restore_redirects(offerings);
+            if let Some(previous) = &previous {
+                corrected_editions = self.correct_editions(previous, title, &members)?;
+            }
+            edition = self.sign_collection(title, &members, previous.as_deref())?;
+        }
+        let mut record = Record::new(Some(root), title, edition);
+        record.origin = Origin::Own { is_title_approved };
+        self.inherit_editions(&mut record, previous.as_deref());
+        record.earlier_editions.extend(corrected_editions);
+        Ok(append_record(offerings, record))
     }
 
     fn resolve_shared_directory(&self, path: &Path) -> Result<PathBuf, Error> {
@@ -159,21 +207,6 @@ impl Library {
         }
         let Signer { key, serial } = self.reserve_edition(title)?;
         Ok((&Edition::sign_files(&key, serial, title, members, listed)?).into())
-    }
-
-    /// Returns the offered files below `root`, with the numbers in their names in order.
-    pub(super) fn list_members(&self, root: &Path) -> Result<Vec<CollectionMember>, Error> {
-        let mut members = Vec::new();
-        for LocalFile { file, path: full_path, .. } in self.list_offered_files(root) {
-            let Some(path) = name_member(root, &full_path) else { continue };
-            let member = CollectionMember::from_file(path, &file);
-            if self.check_member(root, &member) == MemberState::Hidden {
-                return Err(Error::CollectionNeedsDirectoryNames { path: root.to_owned() });
-            }
-            members.push(member);
-        }
-        members.sort_by(|left, right| natord::compare_ignore_case(&left.path, &right.path));
-        Ok(members)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Decides what an export or an import of a collection has, from what this node knows of its link.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,8 +12,8 @@ use super::offering::Offering;
 use crate::export::FileSource;
 use crate::library::Library;
 use crate::{
-    Collection, CollectionMember, EditionStatus, Error, ExportError, ExportPlan, Manifest,
-    PublisherKey, Resolution, SavedDownload, StableLink,
+    Collection, CollectionMember, EditionStatus, Error, ExportError, ExportPlan, ExportSummary,
+    Manifest, ProgressListener, PublisherKey, Resolution, SavedDownload, StableLink,
 };
 
 /// What to take from an export.
@@ -54,15 +55,17 @@ impl Library {
         self.check_key(&resolution, &signed_link)?;
         let editions = self.list_stored_editions(&signed_link);
         let (newest, collection) = editions.last().ok_or(ExportError::NothingToExport)?;
+        let rules = self.get_rules();
         self.check_publications(|own| {
-            collection.members.iter().any(|member| member.hash == own.hash)
+            rules.is_embargoed(&own.hash)
+                && collection.members.iter().any(|member| member.hash == own.hash)
         })?;
         let is_superseded =
             resolution.get_status(signed_link.key, collection.serial) != EditionStatus::Current;
         let current_hashes = self.list_followed_hashes(&signed_link, collection.serial);
         let roots = Vec::from_iter(editions.iter().filter_map(|(offering, _)| offering.path()));
         let find_source = |member: &CollectionMember| {
-            if self.is_content_withdrawn(&member.hash)
+            if !self.is_content_disclosable(&member.hash)
                 || current_hashes.as_ref().is_some_and(|(_, set)| !set.contains(&member.hash))
             {
                 return FileSource::Excluded;
@@ -83,6 +86,36 @@ impl Library {
             omitted_indexes: BTreeSet::new(),
         };
         Ok(ExportPlan { manifest, sources, is_superseded })
+    }
+
+    /// Writes `plan` into a directory in `parent`. It stops once one of its files is withdrawn.
+    pub fn write_export(
+        &self,
+        plan: ExportPlan,
+        parent: &Path,
+        listener: ProgressListener,
+    ) -> Result<ExportSummary, Error> {
+        let members = plan.manifest.collection.members.iter().zip(&plan.sources);
+        let members = members.filter(|(_, source)| **source != FileSource::Excluded);
+        let members = Vec::from_iter(members.map(|(member, _)| (member.hash, member.path.clone())));
+        let (mut checked_revision, mut withdrawn_name) = (None, None);
+        let mut check_members = || {
+            let revision = Some(self.get_revision());
+            if withdrawn_name.is_none()
+                && std::mem::replace(&mut checked_revision, revision) != revision
+            {
+                let member = members.iter().find(|(hash, _)| !self.is_content_disclosable(hash));
+                withdrawn_name = member.map(|(_, name)| name.clone());
+            }
+            withdrawn_name.clone().map_or(Ok(()), |name| Err(ExportError::ExportWithdrawn { name }))
+        };
+        check_members()?;
+        let result = plan.write(parent, &mut |progress| {
+            listener(progress)?;
+            if check_members().is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        check_members()?;
+        result
     }
 
     /// Plans the import of `manifest`. An edition that is known to be superseded is refused, unless

@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering;
 
 use crate::collection::{check_title, normalize_title};
 use crate::library::Library;
+use crate::library::rules::Rules;
 use crate::{Error, PublicationError, StableLink};
 
 impl Library {
     /// Returns whether a custodian serves the library, and this node does not.
-    pub(in crate::library) fn has_custodian(&self) -> bool {
-        let _guard = self.custodian_lock.lock();
+    pub fn has_custodian(&self) -> bool {
         self.collections.keeps_history.load(Ordering::Relaxed)
     }
 
@@ -57,7 +57,9 @@ impl Library {
     ) -> Result<StableLink, Error> {
         check_title(title)?;
         let depth = path.iter().count() - directory.iter().count() - 1;
-        if usize::from(self.get_directory_depth(path)) < depth {
+        let mut rules = Rules::clone(&self.get_rules());
+        rules.set_withdrawn(path, false);
+        if usize::from(rules.get_directory_depth(path)) < depth {
             return Err(Error::CollectionNeedsDirectoryNames { path: directory.to_owned() });
         }
         let mut offerings = self.get_offerings().to_vec();

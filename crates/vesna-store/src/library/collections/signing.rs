@@ -1,5 +1,6 @@
 //! What the user's key signs besides collections: catalogs, redirects and its revocation.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use super::following::to_statement_link;
@@ -22,12 +23,13 @@ impl Library {
         totals: EditionTotals,
         body: &[u8],
     ) -> Result<Edition, Error> {
-        self.update_offerings(Ending::Replaced, |offerings| {
+        self.sign_offerings(Ending::Replaced, |_, offerings| {
             let previous = offerings
                 .extract_if(.., |offering| {
                     offering.path().is_none() && offering.is_edition_of(title)
                 })
                 .last();
+            self.finish_redirect(offerings)?;
             self.release_title(offerings, title)?;
             self.restore_redirects(offerings);
             let Signer { key, serial } = self.reserve_edition(title)?;
@@ -67,8 +69,32 @@ impl Library {
     ///
     /// Without a `target`, that is a new key, which replaces the user's and signs the user's
     /// editions again. The old key then exists only where the user has exported it.
+    ///
+    /// The transaction that offers the redirect decides which key is the user's. After an error
+    /// before it, nothing has changed. After one in erasing the old key, a repetition does only that.
     pub fn redirect_key(&self, target: Option<PublisherKey>) -> Result<PublisherKey, Error> {
-        self.update_offerings(Ending::Replaced, |offerings| {
+        let finish = || self.update_offerings(Ending::Replaced, |all| self.finish_redirect(all));
+        if let Some(key) = finish()?.filter(|_| target.is_none()) {
+            return Ok(key);
+        }
+        self.prune_collections()?;
+        let key = self.sign_redirect(target)?;
+        finish().map(|_| key)
+    }
+
+    /// Makes the prepared key the user's if `offerings` has the redirect to it, and returns it then.
+    pub(super) fn finish_redirect(
+        &self,
+        offerings: &[Arc<Offering>],
+    ) -> Result<Option<PublisherKey>, Error> {
+        self.publishers().activate_next_key(|redirect| {
+            offerings.iter().any(|offering| offering.announcement.as_ref() == Some(redirect))
+        })
+    }
+
+    fn sign_redirect(&self, target: Option<PublisherKey>) -> Result<PublisherKey, Error> {
+        self.sign_offerings(Ending::Replaced, |_, offerings| {
+            self.finish_redirect(offerings)?;
             let publishers = self.publishers();
             let statement = self.find_statement(publishers.get_signing_key()?.public_key());
             if let Some(Announcement { kind: EditionKind::Revocation, key, .. }) = statement {
@@ -83,8 +109,8 @@ impl Library {
             }
             // An imported key must not take over what the user has signed under an unrelated one.
             let old_keys = self.list_redirected_keys(old_signer.key.public_key());
-            offer_statement(offerings, &publishers.replace_key(&old_signer)?);
-            let signer = publishers.reserve_serial(now, 0)?;
+            let (redirect, signer) = publishers.prepare_next_key(&old_signer, now)?;
+            offer_statement(offerings, &redirect);
             for offering in offerings {
                 if offering.get_own().is_some_and(|own| old_keys.contains(&own.key))
                     && let Some(edition) = offering.sign_again(&signer)
@@ -163,7 +189,8 @@ impl Library {
         title: &str,
     ) -> Result<Option<Arc<Offering>>, Error> {
         match offerings.extract_if(.., |offering| offering.is_edition_of(title)).last() {
-            Some(other) if self.is_offered(&other) => {
+            // No scan may have noticed yet that its directory has moved.
+            Some(other) if self.is_offered(&other) && other.path().is_none_or(Path::exists) => {
                 let path = other.path().unwrap_or(other.record.edition.file.name.as_ref());
                 Err(Error::CollectionTitleTaken { path: path.to_owned() })
             }

@@ -64,10 +64,15 @@ impl Library {
 
     /// The event loop calls this, so it reads every member only after the rules have changed.
     pub(super) fn is_offered(&self, offering: &Offering) -> bool {
-        let Some(root) = offering.path() else { return true };
+        offering.path().is_none()
+            || (!self.get_restriction(offering).is_outdated && self.is_shared(offering))
+    }
+
+    /// Returns whether a share has the directory of `offering`, and offers one of its files there.
+    pub(super) fn is_shared(&self, offering: &Offering) -> bool {
+        let Some(root) = offering.path() else { return false };
         // Sharing one file of a fetched collection does not publish its title and its list.
         !offering.record.is_removed()
-            && !self.get_restriction(offering).is_outdated
             && self.find_share(root).is_some()
             && offering.members().iter().any(|member| self.is_offered_below(root, member))
     }
@@ -89,8 +94,11 @@ impl Library {
     }
 
     pub(super) fn get_restriction(&self, offering: &Offering) -> Restriction {
-        // The list of a fetched collection is public already, and says nothing about this user.
-        let Some(root) = offering.path().filter(|_| offering.is_own()) else {
+        // The list of another publisher is public already, and says nothing about this user.
+        let key = offering.collection.as_ref().and_then(|listed| listed.publisher_key);
+        let is_users =
+            offering.is_own() || key.is_some_and(|key| self.publishers().has_used_key(key));
+        let Some(root) = offering.path().filter(|_| is_users) else {
             return Restriction::default();
         };
         let revision = self.collections.rules_revision.load(Ordering::Acquire);
@@ -100,12 +108,21 @@ impl Library {
             return restriction;
         }
         let is_withdrawn = |member| self.check_member(root, member) == MemberState::Withdrawn;
-        let restriction = Restriction {
-            is_outdated: (offering.collection.as_ref())
-                .is_none_or(|listed| self.is_outdated(offering, root, listed)),
-            first_withdrawn_index: (offering.iter_collections()).position(|listed| {
-                listed.is_some_and(|listed| listed.members.iter().any(is_withdrawn))
-            }),
+        let restriction = if offering.is_own() {
+            Restriction {
+                is_outdated: (offering.collection.as_ref())
+                    .is_none_or(|listed| self.is_outdated(offering, root, listed)),
+                first_withdrawn_index: (offering.iter_collections()).position(|listed| {
+                    listed.is_some_and(|listed| listed.members.iter().any(is_withdrawn))
+                }),
+            }
+        } else {
+            // A fetched copy of the user's programme is not signed again beside the original.
+            let is_outdated = offering.members().iter().any(|member| {
+                self.is_content_withdrawn(&member.hash)
+                    || self.is_path_withdrawn(&root.join(&member.path))
+            });
+            Restriction { is_outdated, first_withdrawn_index: None }
         };
         *offering.cached_restriction.lock() = Some((restriction, revision));
         restriction

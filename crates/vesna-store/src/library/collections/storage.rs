@@ -10,6 +10,7 @@ use vesna_proto::ContentHash;
 
 use super::offering::Offering;
 use super::record::Record;
+use crate::library::transaction::Transaction;
 use crate::library::{CommandEffect, Library};
 use crate::{Changeset, DataDirectory, Error, Event, Table};
 
@@ -85,31 +86,59 @@ impl Library {
         change: impl FnOnce(&mut Vec<Arc<Offering>>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let writer = self.collections.offerings_writer.lock();
-        let old_offerings = self.get_offerings();
-        let mut offerings = old_offerings.to_vec();
+        let mut offerings = self.get_offerings().to_vec();
         let result = change(&mut offerings)?;
-        let mut changes = compute_changes(&self.directory, &old_offerings, &offerings);
+        let changes = compute_changes(&self.directory, &self.get_offerings(), &offerings);
         if changes.is_empty() {
             return Ok(result);
         }
-        let effect = describe_effect(&old_offerings, &offerings, ending);
-        for directory in &effect.removed_collections {
-            crate::library::publications::erase_accepted_values(self, directory, &mut changes);
-        }
-        // The listeners see one command at a time.
-        let journal = self.journal.lock();
-        let listeners = journal.list_listeners();
-        listeners.iter().for_each(|listener| listener.prepare(&effect, &mut changes));
-        self.directory.commit(changes)?;
-        offerings.sort_by_key(|offering| offering.record.sequence_number);
-        *self.collections.offerings.write() = Arc::new(offerings);
-        self.collections.revision.fetch_add(1, Ordering::Release);
-        listeners.iter().for_each(|listener| listener.apply(&effect));
-        drop((journal, writer));
-        self.events.push(Event::LibraryChanged);
+        self.commit_offerings(self.begin_transaction(), offerings, changes, ending)?;
+        drop(writer);
         // What was known about the link of an erased collection goes with it.
         self.update_known_editions(|_| Ok(()))?;
         Ok(result)
+    }
+
+    /// Like [`Self::update_offerings`], for a change that signs something new. No other command runs
+    /// between its first look at the library and its commit, which includes the transaction's rows.
+    pub(super) fn sign_offerings<T>(
+        &self,
+        ending: Ending,
+        change: impl FnOnce(&mut Transaction<'_>, &mut Vec<Arc<Offering>>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let writer = self.collections.offerings_writer.lock();
+        let mut transaction = self.begin_transaction();
+        let mut offerings = self.get_offerings().to_vec();
+        let result = change(&mut transaction, &mut offerings)?;
+        let changes = compute_changes(&self.directory, &self.get_offerings(), &offerings);
+        let ending = if changes.is_empty() { Ending::Replaced } else { ending };
+        self.commit_offerings(transaction, offerings, changes, ending)?;
+        drop(writer);
+        // The signature is public, so the command has succeeded. The next change tries again.
+        let _ = self.update_known_editions(|_| Ok(()));
+        Ok(result)
+    }
+
+    /// Commits `transaction` with `changes`, which are the rows in which `offerings` differ.
+    fn commit_offerings(
+        &self,
+        mut transaction: Transaction<'_>,
+        mut offerings: Vec<Arc<Offering>>,
+        mut changes: Changeset,
+        ending: Ending,
+    ) -> Result<(), Error> {
+        describe_effect(&self.get_offerings(), &offerings, ending, &mut transaction.effect);
+        for directory in &transaction.effect.removed_collections {
+            crate::library::publications::erase_accepted_values(self, directory, &mut changes);
+        }
+        transaction.other_changes.append(changes);
+        transaction.commit_with(|| {
+            offerings.sort_by_key(|offering| offering.record.sequence_number);
+            *self.collections.offerings.write() = Arc::new(offerings);
+            self.collections.revision.fetch_add(1, Ordering::Release);
+        })?;
+        self.events.push(Event::LibraryChanged);
+        Ok(())
     }
 }
 
@@ -138,11 +167,13 @@ fn compute_changes(
     changes
 }
 
+/// Adds what the change of the offerings does to `effect`, which withdraws nothing else.
 fn describe_effect(
     old_offerings: &[Arc<Offering>],
     offerings: &[Arc<Offering>],
     ending: Ending,
-) -> CommandEffect {
+    effect: &mut CommandEffect,
+) {
     let list_hashes = |offerings: &[Arc<Offering>]| -> BTreeSet<ContentHash> {
         let records = offerings.iter().map(|offering| &offering.record);
         let editions =
@@ -150,9 +181,8 @@ fn describe_effect(
         editions.map(|edition| edition.file.hash).collect()
     };
     let (old_hashes, hashes) = (list_hashes(old_offerings), list_hashes(offerings));
-    let mut effect = CommandEffect::default();
     effect.accepted.extend(hashes.difference(&old_hashes));
-    effect.named.clone_from(&effect.accepted);
+    effect.named.extend(hashes.difference(&old_hashes));
     let dropped = old_hashes.difference(&hashes);
     if matches!(ending, Ending::Replaced | Ending::Created) {
         effect.replaced.extend(dropped);
@@ -175,5 +205,4 @@ fn describe_effect(
         Ending::Replaced | Ending::RemovedEarlier => {}
     }
     effect.intact.clone_from(&effect.withdrawn);
-    effect
 }

@@ -44,10 +44,11 @@ impl Library {
         }
     }
 
-    /// Returns the time that `publish` has given the content `hash`.
+    /// Returns the first time that `publish` has given the content `hash`.
     pub(crate) fn find_release_time(&self, hash: &ContentHash) -> Option<ReleaseTime> {
         let rules = self.get_rules();
-        let own = rules.publications.iter().find(|own| own.hash == *hash && own.has_time)?;
+        let timed = rules.publications.iter().filter(|own| own.hash == *hash && own.has_time);
+        let own = timed.min_by_key(|own| own.unix_s)?;
         Some(ReleaseTime { unix_s: own.unix_s, is_due: own.is_due })
     }
 
@@ -63,8 +64,7 @@ impl Library {
         }
     }
 
-    /// Runs `end_deposit` unless a publication waits. One that is stored meanwhile learns only
-    /// afterwards whether there is a custodian, so it is never accepted for one that has gone.
+    /// Runs `end_deposit` unless a publication waits. None is committed meanwhile.
     pub fn run_unless_embargoed<T>(&self, end_deposit: impl FnOnce() -> T) -> Result<T, Error> {
         let _guard = self.custodian_lock.lock();
         self.check_publications(|own| !own.is_restored).map(|()| end_deposit())

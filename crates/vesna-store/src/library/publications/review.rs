@@ -1,16 +1,17 @@
 //! The flagged metadata values that the user has accepted for each programme.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
-use vesna_proto::ContentHash;
+use vesna_proto::MAX_FILE_SIZE;
 
 use crate::error::{IoResultExt, PublicationError};
+use crate::library::cache::{DESCRIPTION_VERSION, ScannedFile};
 use crate::library::file_stat::FileStat;
 use crate::library::keyed_hash::KeyedHash;
 use crate::library::state::ACCEPTED_VALUES;
 use crate::library::tags::{AudioSearch, TagReader};
-use crate::library::{Disclosure, Library, compute_file_hash};
-use crate::regular_file::open_regular_file;
+use crate::library::{Disclosure, Library};
 use crate::{Changeset, Error};
 
 /// A programme's values that are remembered, the most recently used ones.
@@ -18,7 +19,7 @@ const MAX_VALUE_COUNT: usize = 100;
 
 /// What `publish` has read of a file.
 pub(super) struct Review {
-    pub(super) hash: ContentHash,
+    pub(super) file: ScannedFile,
     /// The flagged metadata that was not accepted for the programme before.
     pub(super) disclosures: Vec<Disclosure>,
     programme: KeyedHash,
@@ -29,15 +30,26 @@ pub(super) struct Review {
 impl Library {
     /// Reads the hash and the metadata of one version of `path`, an episode in `directory`.
     pub(super) fn review_file(&self, path: &Path, directory: &Path) -> Result<Review, Error> {
-        let metadata = open_regular_file(path).and_then(|file| file.metadata());
-        let stat = FileStat::new(&metadata.add_context("read", path)?);
+        let changed_error = || PublicationError::PublicationChanged { path: path.to_owned() };
+        let mut file = match self.read_named_file(path) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                return Err(changed_error().into());
+            }
+            result => result.add_context("read", path)?,
+        };
         let is_stopping = || self.schedule.is_stopping();
-        let tags = TagReader::default().read_metadata(path, stat, AudioSearch::Whole, is_stopping);
-        let hash = compute_file_hash(path, is_stopping).add_context("read", path)?;
-        if stat.size == 0 || Some(stat.state()) != FileStat::read(path).map(|new| new.state()) {
-            return Err(PublicationError::PublicationChanged { path: path.to_owned() }.into());
+        let metadata =
+            TagReader::default().read_metadata(path, file.stat, AudioSearch::Whole, is_stopping);
+        if !(1..=MAX_FILE_SIZE).contains(&file.stat.size)
+            || FileStat::read(path).map(|new| new.state()) != Some(file.stat.state())
+        {
+            return Err(changed_error().into());
         }
-        let (_, mut disclosures) = tags.add_context("read", path)?;
+        let (tags, mut disclosures) = metadata.add_context("read", path)?;
+        file.tags = tags;
+        file.needs_review = disclosures.iter().any(Disclosure::needs_review);
+        file.description_version = DESCRIPTION_VERSION;
+        let hash = file.hash();
         let key = self.get_rules().key;
         let programme = key.hash_path(directory);
         let accepted = self.directory.get_row(ACCEPTED_VALUES, &programme)?.unwrap_or_default();
@@ -51,7 +63,7 @@ impl Library {
         disclosures.retain(|own| {
             !is_known && to_value(own).is_none_or(|value| !accepted.contains(&value))
         });
-        Ok(Review { hash, disclosures, programme, values })
+        Ok(Review { file, disclosures, programme, values })
     }
 
     pub(super) fn store_accepted_values(

@@ -12,7 +12,7 @@ use crate::library::file_stat::FileStat;
 use crate::library::file_table::Slot;
 use crate::library::keyed_hash::KeyedHash;
 use crate::library::names;
-use crate::library::state::{AcceptedFile, KnownPath};
+use crate::library::state::{AcceptedFile, KnownPath, Publication};
 use crate::library::status::EntryState;
 use crate::library::transaction::Transaction;
 
@@ -44,8 +44,7 @@ impl Transaction<'_> {
                 self.withdraw_file(&file, withdrawn_path, &mut files);
                 removed_entries.extend(file.entry.map(|entry| (file.path, entry)));
             }
-            let (publications, hashes) = (&mut self.rules.publications, &self.effect.withdrawn);
-            publications.retain(|own| !own.path.starts_with(root) && !hashes.contains(&own.hash));
+            self.cancel_publications(|own| own.path.starts_with(root));
             self.remove_entries(removed_entries);
             self.changed_roots.push(root.clone());
             self.effect.withdrawn_paths.push(root.clone());
@@ -133,6 +132,20 @@ impl Transaction<'_> {
         exclusion.is_kept_listed = false;
         if self.exclusions.insert(hash, Some(exclusion)).is_none() {
             self.effect.withdrawn.push(hash);
+        }
+        self.cancel_publications(|own| own.hash == hash);
+    }
+
+    /// Erases the publications that `is_selected`. One that waits for its time becomes a withdrawal
+    /// of its own path and content, so only a command that names the file offers it.
+    fn cancel_publications(&mut self, is_selected: impl Fn(&Publication) -> bool) {
+        let cancelled =
+            Vec::from_iter(self.rules.publications.extract_if(.., |own| is_selected(own)));
+        for Publication { path, hash, .. } in cancelled.into_iter().filter(|own| !own.is_due) {
+            self.rules.set_withdrawn(&path, true);
+            let size = FileStat::read(&path).map(|stat| stat.size);
+            self.exclude_content(hash, size, Some(self.rules.key.hash_path(&path)));
+            self.changed_roots.push(path);
         }
     }
 }

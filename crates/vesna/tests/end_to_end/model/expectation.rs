@@ -25,6 +25,12 @@ pub(super) struct Decisions {
     exclusions: BTreeMap<Content, BTreeSet<PathBuf>>,
     /// The paths that are not new although they have no entry, with what they had accepted.
     known_paths: BTreeMap<PathBuf, Option<Content>>,
+    /// The contents that corrections have replaced.
+    replaced: BTreeSet<Content>,
+    /// The contents that the running command has replaced at a path.
+    corrected: Vec<Content>,
+    /// The files that `publish` has given a time, which never comes.
+    scheduled: Files,
     /// The files that the signed collection lists.
     pub(super) listed: Files,
 }
@@ -51,6 +57,54 @@ impl Decisions {
         self.exclusions.get(&content).is_some_and(|paths| !paths.is_empty())
     }
 
+    pub(super) fn is_scheduled(&self, path: &Path, content: Content) -> bool {
+        self.scheduled.contains_key(path) || self.scheduled.values().any(|&own| own == content)
+    }
+
+    /// Returns whether a command on a directory, and `--auto`, leave the file out.
+    fn is_skipped(&self, path: &Path, content: Content) -> bool {
+        self.is_content_withdrawn(content)
+            || self.replaced.contains(&content)
+            || self.is_scheduled(path, content)
+    }
+
+    /// Returns whether a file at or below `directory` was named inside a withdrawn directory.
+    pub(super) fn has_named_file(&self, directory: &Path) -> bool {
+        self.path_rules
+            .iter()
+            .any(|(path, is_withdrawn)| !is_withdrawn && path.starts_with(directory))
+    }
+
+    /// Ends a command. What it has replaced, and has not accepted elsewhere, needs to be named.
+    fn finish_command(&mut self) {
+        for content in std::mem::take(&mut self.corrected) {
+            if !self.entries.values().chain(self.scheduled.values()).any(|&own| own == content) {
+                self.replaced.insert(content);
+            }
+        }
+    }
+
+    /// Applies a successful `publish FILE`, for a file in `directory`, now or at a later time.
+    pub(super) fn publish_file(
+        &mut self,
+        path: &Path,
+        directory: &Path,
+        is_later: bool,
+        files: &Files,
+    ) {
+        let content = files[path];
+        self.path_rules.retain(|own, is_withdrawn| own != path || !*is_withdrawn);
+        self.corrected.extend(self.scheduled.remove(path));
+        if is_later {
+            self.scheduled.insert(path.to_owned(), content);
+        } else {
+            self.add_entry(path, content, files);
+            self.listed = self.list_offered(files);
+            self.listed.retain(|path, _| path.starts_with(directory));
+        }
+        self.finish_command();
+    }
+
     /// Returns those of `files` at and below `directory` whose paths are not withdrawn.
     fn select_files(&self, directory: &Path, files: &Files) -> Files {
         let mut selected = files.clone();
@@ -63,11 +117,12 @@ impl Decisions {
         for (path, content) in self.select_files(directory, files) {
             let was_accepted = self.known_paths.get(&path) == Some(&Some(content));
             if (has_flagged || was_accepted || !content.is_flagged)
-                && !self.is_content_withdrawn(content)
+                && !self.is_skipped(&path, content)
             {
                 self.add_entry(&path, content, files);
             }
         }
+        self.finish_command();
     }
 
     /// Applies `share add DIRECTORY`, for a share or a directory in one.
@@ -83,7 +138,9 @@ impl Decisions {
     pub(super) fn add_file(&mut self, path: &Path, files: &Files) {
         self.path_rules.insert(path.to_owned(), false);
         self.exclusions.remove(&files[path]);
+        self.replaced.remove(&files[path]);
         self.add_entry(path, files[path], files);
+        self.finish_command();
     }
 
     /// Applies what the shares with `--auto` do without a command. The contents from `first_number`
@@ -100,7 +157,7 @@ impl Decisions {
                 if self.entries.contains_key(&path) || self.known_paths.contains_key(&path) {
                     continue;
                 }
-                if content.is_flagged || self.is_content_withdrawn(content) {
+                if content.is_flagged || self.is_skipped(&path, content) {
                     self.known_paths.insert(path, None);
                 } else if content.number < first_number
                     || files.values().filter(|&&own| own == content).count() > 1
@@ -118,7 +175,7 @@ impl Decisions {
     fn add_entry(&mut self, path: &Path, content: Content, files: &Files) {
         if self.entries.get(path) != Some(&content) {
             self.entries.retain(|old_path, old| *old != content || files.contains_key(old_path));
-            self.entries.insert(path.to_owned(), content);
+            self.corrected.extend(self.entries.insert(path.to_owned(), content));
             self.known_paths.remove(path);
         }
     }
@@ -135,6 +192,13 @@ impl Decisions {
             self.exclusions.entry(content).or_default().insert(target.to_owned());
         }
         self.known_paths.extend(removed.into_iter().map(|(path, content)| (path, Some(content))));
+        for (path, content) in self.scheduled.clone() {
+            if path.starts_with(target) || self.is_content_withdrawn(content) {
+                self.scheduled.remove(&path);
+                self.exclusions.entry(content).or_default().insert(path.clone());
+                self.path_rules.insert(path, true);
+            }
+        }
         let mut listed = std::mem::take(&mut self.listed);
         listed.retain(|path, content| {
             !path.starts_with(target) && !self.is_content_withdrawn(*content)
@@ -144,7 +208,12 @@ impl Decisions {
 
     /// Returns what a node has after it was restored from a backup.
     pub(super) fn to_backup(&self) -> Self {
-        let mut backup = Self { exclusions: self.exclusions.clone(), ..Self::default() };
+        let mut backup = Self {
+            exclusions: self.exclusions.clone(),
+            replaced: self.replaced.clone(),
+            scheduled: self.scheduled.clone(),
+            ..Self::default()
+        };
         backup
             .path_rules
             .extend(self.path_rules.clone().into_iter().filter(|&(_, is_withdrawn)| is_withdrawn));

@@ -29,6 +29,8 @@ const CONSTANT_NAME: &str = "эфир jingle.mp3";
 pub(super) struct Sequence {
     pub(super) history: Vec<String>,
     random: StdRng,
+    /// Whether `publish` is among the commands.
+    has_publications: bool,
     node: TestNode,
     /// The node's friend, which searches.
     listener: TestNode,
@@ -68,6 +70,7 @@ impl Sequence {
         Self {
             history: Vec::new(),
             random: StdRng::seed_from_u64(seed),
+            has_publications: false,
             node,
             listener,
             disks,
@@ -81,6 +84,10 @@ impl Sequence {
         }
     }
 
+    pub(super) fn with_publications(seed: u64) -> Self {
+        Self { has_publications: true, ..Self::new(seed) }
+    }
+
     pub(super) fn run_steps(&mut self, step_count: usize) {
         for share in SHARES {
             let content = self.create_content(false);
@@ -91,6 +98,7 @@ impl Sequence {
         for _ in 0..step_count {
             let first_number = self.contents.len();
             match self.random.random_range(0..20) {
+                0..3 if self.has_publications => self.publish_file(),
                 0..7 => self.change_file(),
                 7..16 => self.run_command(),
                 _ => self.inject_fault(),
@@ -202,6 +210,9 @@ impl Sequence {
         let share = *SHARES.choose(&mut self.random).unwrap();
         let (file, directory) = (self.choose_file(), self.choose_subdirectory());
         match (self.random.random_range(0..11), file, directory) {
+            (0, Some(path), _) if self.decisions.is_scheduled(&path, self.files[&path]) => {
+                self.try_command(&["share", "accept", convert_path(&path)]);
+            }
             (0, Some(path), _) => {
                 self.expect_success(&["share", "add", convert_path(&path)]);
                 self.decisions.add_file(&path, &self.files);
@@ -255,6 +266,27 @@ impl Sequence {
             |path: &PathBuf| self.decisions.is_path_withdrawn(path.parent().unwrap());
         if !listed.is_empty() && !listed.keys().any(has_hidden_name) {
             self.decisions.listed = listed;
+        }
+    }
+
+    /// Publishes a new episode or a correction, now or later. A refused command changes nothing.
+    fn publish_file(&mut self) {
+        let directory = SUBDIRECTORIES[..2].choose(&mut self.random).unwrap();
+        let number = self.random.random_range(0..2 * NAME_COUNT);
+        let path = Path::new(directory).join(format!("эфир {number}.mp3"));
+        let (content, is_later) = (self.create_content(false), self.random.random_bool(0.6));
+        self.write_file(path.clone(), content);
+        self.node.wait_for_friends();
+        let time = if is_later { "in 30 days" } else { "now" };
+        if self.try_command(&["publish", convert_path(&path), "--at", time]) {
+            self.decisions.publish_file(&path, COLLECTION.as_ref(), is_later, &self.files);
+        } else {
+            assert!(
+                self.decisions.listed.is_empty()
+                    || self.decisions.is_path_withdrawn(directory.as_ref())
+                    || self.decisions.has_named_file(COLLECTION.as_ref()),
+                "publish has failed"
+            );
         }
     }
 

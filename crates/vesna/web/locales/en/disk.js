@@ -26,6 +26,8 @@ export const DISK = {
   "error.nothing_to_export": "You have no files of this collection. Download them first.",
   "error.export_unsigned": "Only a signed collection can be exported.",
   "error.export_too_large": "“{path}” needs {missing_mb} MB more free space. Nothing was written.",
+  "error.export_withdrawn":
+    "“{name}” was withdrawn during the export, which has stopped. The disk may have its name or a copy, so delete the export there and repeat it.",
   "error.export_source_changed":
     "“{path}” is damaged, edited or unreadable, so the export lacks it.",
   "error.export_is_newer": "“{path}” has a newer edition than yours. Import it first.",
