@@ -1,6 +1,7 @@
 //! Reads the downloads of a data directory for its wipe, whether or not it has been imported.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::Value;
 use vesna_store::library_state::SHARES;
@@ -13,6 +14,9 @@ use crate::downloads::Sources;
 use crate::old::index::{self, Index};
 use crate::old::restrictions::{self, Restrictions};
 use crate::requests::document;
+
+/// How long a transaction may delay a wipe. A node that runs gives its own list of the downloads.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The old shares, of which only the version matters: 0.2.0 removed their member `withdrawals`.
 const OLD_SHARES: DocumentFormat = DocumentFormat::new("shares", &[Some, Some]);
@@ -36,7 +40,11 @@ impl SealedInventory {
             file_names.push(index::NAME);
         }
         Self {
-            snapshot: SealedSnapshot::read(&data_directory, &table_names.concat()),
+            snapshot: SealedSnapshot::read_within(
+                &data_directory,
+                &table_names.concat(),
+                LOCK_TIMEOUT,
+            ),
             old_files: SealedFiles::read(&data_directory, &file_names),
             data_directory,
         }

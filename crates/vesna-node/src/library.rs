@@ -4,7 +4,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 
 use serde::{Deserialize, Serialize};
-use vesna_store::{Acceptance, CommandClient, IndexProgress, JobQueue, ShareRemoval, Suspension};
+use vesna_store::{
+    Acceptance, CommandClient, IndexProgress, JobQueue, Preview, ShareOptions, ShareRemoval,
+    Suspension,
+};
 
 use crate::Error;
 use crate::channel::{Responder, Subscription, SubscriptionSender, create_subscription};
@@ -35,8 +38,11 @@ pub struct ShareProgress {
 }
 
 pub(crate) struct Library {
-    /// Runs the queries that read the disk, or all of the library.
+    /// Runs the queries that read the disk, or all of the library. A withdrawal needs some of them,
+    /// so none may wait for a scan or walk a directory.
     jobs: JobQueue,
+    /// Prepares the previews in the order of their requests, since only the last can be confirmed.
+    previews: JobQueue,
     /// Runs the commands that end an offer, so that no query or acceptance delays them.
     commands: JobQueue,
     /// Stops serving the paths of the removals in `commands`, which may wait for a transaction.
@@ -47,6 +53,7 @@ impl Default for Library {
     fn default() -> Self {
         Self {
             jobs: JobQueue::new("library", 1),
+            previews: JobQueue::new("plan", 1),
             commands: JobQueue::new("shares", 1),
             suspensions: JobQueue::new("suspend", 1),
         }
@@ -82,6 +89,19 @@ impl Library {
             suspension.into_iter().for_each(Suspension::finish);
             Ok(result?)
         });
+    }
+
+    /// Prepares the preview of the absolute `path` off the loop, and sends it to `responder`.
+    pub(crate) fn preview_share(
+        &mut self,
+        context: &Context,
+        responder: Responder<Preview>,
+        path: PathBuf,
+        options: ShareOptions,
+    ) {
+        let library = context.protocol.storage().library().clone();
+        let prepare = move || Ok(library.preview_share(&path, options)?);
+        self.previews.submit((), move || responder.send(prepare()));
     }
 
     /// Runs `query` off the loop, and sends its result to `responder`.

@@ -11,11 +11,12 @@ use anyhow::{Context, Result};
 use tokio::runtime::Runtime;
 use vesna_node::Node;
 
-use crate::api::Server;
 use crate::api::types::StartupRequest;
+use crate::api::{ServeOutcome, Server};
 use crate::setup;
 
-/// The threads that read files for the player and list directories. They exit when idle.
+/// The threads that read files for the player and list directories. They exit when idle. No job of
+/// theirs may wait for a client, and the wipe needs none of them.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
 /// Runs a full node with its API, until SIGTERM, SIGINT, a shutdown request or a fatal error.
@@ -65,19 +66,27 @@ async fn serve_until_stopped(server: &Server, mut node: Node) -> Result<()> {
     let mut signal = pin!(wait_for_signal());
     loop {
         let mut serving = pin!(server.serve(node.handle().clone()));
-        let successor = tokio::select! {
+        let outcome = tokio::select! {
             biased;
             result = &mut signal => {
                 result.context("cannot wait for signals")?;
                 // The outcome is reported by `join`.
                 node.handle().drain();
-                serving.await.map(|_| None)
+                match serving.await {
+                    Ok(ServeOutcome::Replaced(_)) => Ok(ServeOutcome::Stopped),
+                    result => result,
+                }
             }
             result = &mut serving => result,
         };
-        match successor.context("cannot serve the API")? {
-            Some(successor) => node = successor,
-            None => return Ok(node.join()?),
+        match outcome.context("cannot serve the API")? {
+            ServeOutcome::Replaced(successor) => node = successor,
+            ServeOutcome::Stopped => return Ok(node.join()?),
+            ServeOutcome::Wiped => {
+                // Dropping it would wait for a thread that may hang.
+                std::mem::forget(node);
+                return Ok(());
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ mod downloads;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
@@ -13,6 +14,9 @@ pub use self::downloads::{RemainingFile, WipeReport};
 use crate::run_files::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::service::Service;
 use crate::{autostart, config, login_file, process};
+
+/// How long the node gets to close its links and stop, before the wipe goes on without it.
+pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
 /// Returns what remains on absent disks, below mounted ones or behind a link.

@@ -22,7 +22,8 @@ impl Handle {
         if !self.call_deposits(|worker, _| Ok(worker.has_deposit())).await? {
             return Ok(true);
         }
-        self.query_library(|library| Ok(library.refresh_index(SCAN_TIMEOUT))).await
+        self.run_procedure(|handle| Ok(handle.get_library().wait()?.refresh_index(SCAN_TIMEOUT)))
+            .await
     }
 
     /// Fails unless a new scan has shown which files are missing.
@@ -84,7 +85,7 @@ impl Handle {
         self.refresh_deposit().await?;
         self.call_deposits(move |worker, _| worker.check_missing_file(hash)).await?;
         let removal =
-            self.query_library(move |library| Ok(library.withdraw_content(&hash)?)).await?;
+            self.change_library(move |library| Ok(library.withdraw_content(&hash)?)).await?;
         self.change_deposits(move |worker, friends| {
             worker.withdraw_file(hash)?;
             if !removal.is_saved {
@@ -151,7 +152,7 @@ impl Handle {
         if count.await? == 0 {
             return Ok(None);
         }
-        self.query_library(move |library| Ok(Some(library.remove_unknown_path(&path)))).await
+        self.change_library(move |library| Ok(Some(library.remove_unknown_path(&path)))).await
     }
 
     /// Like [`Self::remove_collection`], for a collection that only the deposit has, as after a

@@ -70,14 +70,13 @@ impl Handle {
             // This lets the records notice the files that were moved or deleted.
             handle.run_when_current(None, |_, _, responder| responder.send(Ok(()))).wait()?;
             let records = handle.get_download_records().wait()?;
-            let plan = handle.query_library(move |library| {
-                let link = match link {
-                    Link::Stable(link) => link,
-                    Link::Content(link) => library.find_export_link(&link.hash)?,
-                };
-                Ok(library.plan_export(link, |hash| records.find_downloads(hash))?)
-            });
-            Ok(handle.get_library().wait()?.write_export(plan.wait()?, &directory, listener)?)
+            let library = handle.get_library().wait()?;
+            let link = match link {
+                Link::Stable(link) => link,
+                Link::Content(link) => library.find_export_link(&link.hash)?,
+            };
+            let plan = library.plan_export(link, |hash| records.find_downloads(hash))?;
+            Ok(library.write_export(plan, &directory, listener)?)
         })
     }
 

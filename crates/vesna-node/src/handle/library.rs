@@ -73,9 +73,13 @@ impl Handle {
 
     /// Prepares to show what [`Self::add_share`] would offer. Reading the result blocks.
     pub fn preview_share(&self, path: PathBuf, options: ShareOptions) -> Reply<Preview> {
-        self.query_library(move |library| {
-            check_absolute_path(&path, "share")?;
-            Ok(library.preview_share(&path, options)?)
+        self.request(|responder| {
+            Command::Library(Box::new(|library, context| {
+                match check_absolute_path(&path, "share") {
+                    Ok(()) => library.preview_share(context, responder, path, options),
+                    Err(error) => responder.send(Err(error)),
+                }
+            }))
         })
     }
 

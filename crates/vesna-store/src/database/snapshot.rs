@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,9 +23,22 @@ pub struct SealedSnapshot {
 impl SealedSnapshot {
     /// Reads the tables `names` of the node in `directory`, which may be running, as of one moment.
     pub fn read(directory: &Path, names: &[&str]) -> Result<Self, Error> {
+        Self::read_from(DatabaseFile::new(directory), directory, names)
+    }
+
+    /// Like [`Self::read`], but fails if another connection keeps the database locked for `timeout`.
+    pub fn read_within(directory: &Path, names: &[&str], timeout: Duration) -> Result<Self, Error> {
+        Self::read_from(DatabaseFile::new(directory).with_busy_timeout(timeout), directory, names)
+    }
+
+    fn read_from(
+        mut database: DatabaseFile,
+        directory: &Path,
+        names: &[&str],
+    ) -> Result<Self, Error> {
         let master_key = SealedMasterKey::read(directory)?;
         let mut tables = BTreeMap::<_, Vec<_>>::new();
-        DatabaseFile::new(directory).scan_tables(names, |name, sealed| {
+        database.scan_tables(names, |name, sealed| {
             tables.entry(name.to_owned()).or_default().push(sealed.to_vec());
             Ok(())
         })?;

@@ -53,6 +53,7 @@ pub(crate) struct SealedTable {
 pub(crate) struct DatabaseFile {
     directory: PathBuf,
     connection: Option<Connection>,
+    busy_timeout: Duration,
 }
 
 /// A failure of SQLite, or one that is already explained.
@@ -75,7 +76,11 @@ impl From<Error> for Failure {
 
 impl DatabaseFile {
     pub(crate) fn new(directory: &Path) -> Self {
-        Self { directory: directory.to_owned(), connection: None }
+        Self { directory: directory.to_owned(), connection: None, busy_timeout: BUSY_TIMEOUT }
+    }
+
+    pub(crate) fn with_busy_timeout(self, busy_timeout: Duration) -> Self {
+        Self { busy_timeout, ..self }
     }
 
     pub(crate) fn close(&mut self) {
@@ -186,7 +191,8 @@ impl DatabaseFile {
     ) -> Result<T, Error> {
         let path = self.get_path();
         let run = || {
-            let mut connection = self.connection.take().map_or_else(|| connect(&path), Ok)?;
+            let mut connection =
+                self.connection.take().map_or_else(|| connect(&path, self.busy_timeout), Ok)?;
             let transaction = connection.transaction_with_behavior(behavior)?;
             let version = transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
             if version > VERSION {
@@ -256,10 +262,10 @@ fn visit_rows(
     Ok(row.map_or(Ok(()), |(name, id, sealed)| visit(&name, id, sealed))?)
 }
 
-fn connect(path: &Path) -> rusqlite::Result<Connection> {
+fn connect(path: &Path, busy_timeout: Duration) -> rusqlite::Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(path, flags)?;
-    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.busy_timeout(busy_timeout)?;
     connection.execute_batch(SETTINGS)?;
     Ok(connection)
 }

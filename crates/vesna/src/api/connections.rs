@@ -19,7 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -30,6 +30,9 @@ const MAX_ANONYMOUS_COUNT: usize = 256;
 
 /// A quarter of the limit on descriptors that the node asks for.
 const MAX_CONNECTION_COUNT: usize = 1024;
+
+/// The owner's connections that may carry any request. The others are for the urgent ones.
+pub(super) const MAX_ADMITTED_COUNT: usize = MAX_CONNECTION_COUNT - 64;
 
 /// A port for devices has this many times fewer connections of both kinds.
 const DEVICE_LIMIT_DIVISOR: usize = 4;
@@ -57,11 +60,20 @@ struct ConnectionState {
     is_confirmed: AtomicBool,
     is_reset: AtomicBool,
     task: OnceLock<AbortHandle>,
+    admission: OnceLock<SemaphorePermit<'static>>,
 }
 
 impl Authentication {
     pub(super) fn confirm(&self) {
         self.0.is_confirmed.store(true, Ordering::Relaxed);
+    }
+
+    /// Counts a confirmed connection toward [`MAX_ADMITTED_COUNT`], and returns false if that is reached.
+    pub(super) fn try_admit(&self) -> bool {
+        static PERMITS: Semaphore = Semaphore::const_new(MAX_ADMITTED_COUNT);
+        !self.0.is_confirmed.load(Ordering::Relaxed)
+            || self.0.admission.get().is_some()
+            || PERMITS.try_acquire().is_ok_and(|permit| self.0.admission.set(permit).is_ok())
     }
 
     pub(super) fn is_open(&self) -> bool {

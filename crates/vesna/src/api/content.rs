@@ -24,6 +24,9 @@ use super::handler::{App, AppRouter, resolve_path};
 /// the file at each seek, and must not wait for gigabytes. Damage beyond this aborts the response.
 const MAX_PRECHECK_LEN: u64 = 64 << 20;
 
+/// How much of that one job verifies.
+const PRECHECK_STEP_LEN: u64 = 4 << 20;
+
 pub(super) const BLOCK_LEN: u64 = 256 << 10;
 
 pub(super) fn build_router() -> AppRouter {
@@ -79,13 +82,16 @@ async fn send_content(
         true => MAX_PRECHECK_LEN.min(end - start),
         false => size,
     };
-    let verify = move || {
-        reader.seek(SeekFrom::Start(start))?;
-        io::copy(&mut reader.by_ref().take(precheck_len), &mut io::sink())?;
-        reader.seek(SeekFrom::Start(start)).map(|_| reader)
-    };
-    let reader = (spawn_blocking(verify).await.map_err(ApiError::io)?)
-        .map_err(|_| vesna_store::Error::ContentMismatch)?;
+    let mismatch = |_| vesna_store::Error::ContentMismatch;
+    reader.seek(SeekFrom::Start(start)).map_err(mismatch)?;
+    // Other requests get the pool's threads between two steps, and a client that leaves ends them.
+    for offset in (0..precheck_len).step_by(PRECHECK_STEP_LEN as usize) {
+        let step_len = PRECHECK_STEP_LEN.min(precheck_len - offset);
+        let verify =
+            move || io::copy(&mut reader.by_ref().take(step_len), &mut io::sink()).map(|_| reader);
+        reader = spawn_blocking(verify).await.map_err(ApiError::io)?.map_err(mismatch)?;
+    }
+    reader.seek(SeekFrom::Start(start)).map_err(mismatch)?;
     Ok(part.build_response(media_type, stream_blocks(reader.take(end - start))))
 }
 

@@ -29,10 +29,36 @@ pub(super) struct AppState {
     pub(super) node: Handle,
     /// Held while a request changes the directory: its settings, its passphrase, or by a wipe.
     pub(super) data_directory: tokio::sync::Mutex<PathBuf>,
+    /// The same path, for the wipe, which does not wait for that lock.
+    pub(super) wiped_directory: PathBuf,
+    pub(super) wipe_stage: tokio::sync::watch::Sender<WipeStage>,
     /// The node that takes over after a request has stopped `node`.
     pub(super) successor: tokio::sync::Mutex<Option<Node>>,
     pub(super) guard: Arc<Guard>,
     pub(super) devices: Arc<Gateway>,
+}
+
+/// How far `POST /api/wipe` has got.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum WipeStage {
+    #[default]
+    NotStarted,
+    Running,
+    Ended,
+}
+
+impl AppState {
+    /// Resolves with the result of `future`, or with `None` once a wipe has ended, since the node or
+    /// another request may hang.
+    pub(super) async fn wait_unless_wiped<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        let mut stages = self.wipe_stage.subscribe();
+        let output = tokio::select! {
+            output = future => Some(output),
+            _ = stages.wait_for(|&stage| stage == WipeStage::Ended) => None,
+        };
+        let stage = stages.wait_for(|&stage| stage != WipeStage::Running).await;
+        output.filter(|_| stage.is_ok_and(|stage| *stage == WipeStage::NotStarted))
+    }
 }
 
 pub(super) type App = State<Arc<AppState>>;

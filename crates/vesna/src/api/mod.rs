@@ -3,6 +3,7 @@
 //! It listens on loopback only; other devices get the separate routers of `devices`. Whoever can read the [`Endpoint`] file owns the node; other users
 //! of the machine and other sites in the owner's browser get nothing but the page's assets.
 
+mod admission;
 mod browse;
 mod catalogs;
 mod client;
@@ -40,4 +41,4 @@ pub mod types;
 
 pub use client::{Client, ClientError, Lines};
 pub use endpoint::Endpoint;
-pub(crate) use server::{Server, bind_listener};
+pub(crate) use server::{ServeOutcome, Server, bind_listener};

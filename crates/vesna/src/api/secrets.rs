@@ -1,17 +1,28 @@
 //! The routes that protect, copy or destroy the data directory.
 #![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use vesna_node::Node;
 use vesna_store::DownloadInventory;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
-use super::handler::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, AppState, Input, JsonResult, WipeStage};
 use crate::wipe;
 pub use crate::wipe::{RemainingFile, WipeReport};
+
+/// How long a wipe waits for the node's list of downloads.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a wipe waits for a request that changes the directory, such as one that encrypts it.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub struct PassphraseState {
@@ -96,26 +107,57 @@ async fn list_saved_files(app: App) -> JsonResult<DownloadInventory> {
 }
 
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<WipeReport> {
-    app.devices.remove_all().await;
-    run_to_completion(move || {
-        let directory = app.data_directory.blocking_lock();
-        let records = wipe::DownloadRecords::read(&directory);
+    if *app.wipe_stage.borrow() != WipeStage::NotStarted {
+        return Err(ApiError::new(StatusCode::CONFLICT, "a wipe has already begun"));
+    }
+    app.wipe_stage.send_replace(WipeStage::Running);
+    let wipe = RunningWipe(Arc::clone(&app));
+    let runtime = tokio::runtime::Handle::current();
+    let wipe_result = run_to_completion(move || wipe.run(&request, &runtime));
+    tokio::join!(wipe_result, app.devices.remove_all()).0
+}
+
+/// Reports [`WipeStage::Ended`] when it is dropped.
+struct RunningWipe(Arc<AppState>);
+
+impl RunningWipe {
+    /// Nothing precedes the keys, and each later wait for the node or a request has a timeout.
+    fn run(
+        &self,
+        request: &WipeRequest,
+        runtime: &tokio::runtime::Handle,
+    ) -> Result<WipeReport, ApiError> {
+        let Self(app) = self;
+        let directory = &app.wiped_directory;
+        let records = wipe::DownloadRecords::read(directory);
         // The rest of the wipe tries again, and reports a failure.
-        let _ = vesna_store::destroy_keys(&directory);
-        let read_files =
-            || app.node.get_download_records().wait().map(|all| all.export_inventory());
+        let _ = vesna_store::destroy_keys(directory);
+        let read_files = || match app.node.get_download_records().wait_timeout(INVENTORY_TIMEOUT) {
+            Some(result) => Ok(result?.export_inventory()),
+            None => Err(ApiError::io("wiped, but no download is deleted, since the node hangs")),
+        };
         let files = request.delete_downloads.then(read_files);
-        app.node.shut_down().wait()?;
+        app.node.shut_down_for_wipe(wipe::EXIT_TIMEOUT);
+        let lock_directory = async { timeout(REQUEST_TIMEOUT, app.data_directory.lock()).await };
+        let _lock = runtime.block_on(lock_directory);
+        drop(app.successor.blocking_lock().take());
+        // This precedes the downloads, whose disk may hang.
+        let wipe_result = wipe::delete_directory(directory);
         let report = files.transpose().map(|files| {
             records.delete_files(&files.unwrap_or_default(), |_| request.delete_unproven)
         });
-        let unreachable_files = wipe::delete_directory(&directory)
-            .map_err(|error| ApiError::io(format!("{error:#}")))?;
+        wipe::remove_empty_directories(directory);
+        let unreachable_files = wipe_result.map_err(|error| ApiError::io(format!("{error:#}")))?;
         let mut report = report?;
         report.remaining_files.extend(unreachable_files);
         Ok(report)
-    })
-    .await
+    }
+}
+
+impl Drop for RunningWipe {
+    fn drop(&mut self) {
+        self.0.wipe_stage.send_replace(WipeStage::Ended);
+    }
 }
 
 /// Runs `job` on a thread of its own, where it waits for no other request, and a client that

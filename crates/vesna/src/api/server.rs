@@ -16,6 +16,7 @@ use axum::{Router, middleware};
 use tokio::sync::Mutex;
 use vesna_node::{Handle, Node};
 
+use super::admission::admit_request;
 use super::connections::Connections;
 use super::devices::serve_devices;
 use super::endpoint::{Endpoint, EndpointFile};
@@ -33,6 +34,15 @@ const MAX_BODY_LEN: usize = 64 * 1024;
 
 /// How long the last responses get to reach their clients after the node has stopped.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Why [`Server::serve`] has returned.
+pub(crate) enum ServeOutcome {
+    Stopped,
+    /// A request has started this node in place of the stopped one.
+    Replaced(Node),
+    /// A request has wiped the directory, without waiting for a node that hangs.
+    Wiped,
+}
 
 /// The API of a node that is about to start.
 pub(crate) struct Server {
@@ -71,27 +81,35 @@ impl Server {
         })
     }
 
-    /// Answers requests until `node` has stopped and the last response is sent. Returns the node
-    /// that a request has started in its place, if any.
-    pub(crate) async fn serve(&self, node: Handle) -> io::Result<Option<Node>> {
+    /// Answers requests until `node` has stopped and the last response is sent.
+    pub(crate) async fn serve(&self, node: Handle) -> io::Result<ServeOutcome> {
         let state = Arc::new(AppState {
             devices: Gateway::load(&node, Arc::clone(&self.guard)).await.into(),
             node,
             data_directory: Mutex::new(self.data_directory.clone()),
+            wiped_directory: self.data_directory.clone(),
+            wipe_stage: Default::default(),
             successor: Mutex::default(),
             guard: Arc::clone(&self.guard),
         });
         let router = build_router(Arc::clone(&state));
+        let end = state.wait_unless_wiped(state.node.wait_until_stopped());
         let result = tokio::select! {
-            result = self.accept_until(router, state.node.wait_until_stopped()) => result,
+            result = self.accept_until(router, end) => result,
             never = serve_devices(&state) => never,
         };
         state.devices.close_listeners().await;
         let mut connections = result?;
         // The request that has stopped the node may still be working on its directory.
-        drop(state.data_directory.lock().await);
+        drop(state.wait_unless_wiped(state.data_directory.lock()).await);
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;
-        Ok(state.successor.lock().await.take())
+        drop(connections);
+        // A wipe that has begun meanwhile stops the successor itself.
+        if state.wait_unless_wiped(async {}).await.is_none() {
+            return Ok(ServeOutcome::Wiped);
+        }
+        let successor = state.successor.lock().await.take();
+        Ok(successor.map_or(ServeOutcome::Stopped, ServeOutcome::Replaced))
     }
 
     /// Serves the page until a request has started the node, or has asked for a shutdown.
@@ -112,6 +130,7 @@ impl Server {
             .merge(crate::web::build_router())
             .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
             .layer(middleware::map_response(convert_rejection))
+            .layer(middleware::from_fn(admit_request))
             .layer(middleware::from_fn_with_state(Arc::clone(&self.guard), guard_request));
         let mut connections = Connections::default();
         tokio::select! {

@@ -177,10 +177,13 @@ fn check_repeated_request(node: &Handle, request: &StartupRequest) -> Result<(),
 /// The records of downloads are encrypted, so this deletes none, and reports their directory.
 async fn wipe_waiting_node(State(startup): State<Arc<Startup>>) -> JsonResult<WipeReport> {
     run_to_completion(move || {
+        let records = DownloadRecords::read(&startup.data_directory);
+        // The rest of the wipe tries again, and reports a failure.
+        let _ = vesna_store::destroy_keys(&startup.data_directory);
         // Another tab may just have started the node.
         let mut node = startup.node.blocking_lock();
         *node = None;
-        let report = DownloadRecords::read(&startup.data_directory).clean_up_directory();
+        let report = records.clean_up_directory();
         let result = wipe::delete_directory(&startup.data_directory);
         startup.end.notify_one();
         result

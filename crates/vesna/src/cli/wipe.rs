@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use vesna_migrate::SealedInventory;
 use vesna_store::{DownloadInventory, InventoryFile};
 
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
@@ -14,10 +14,7 @@ use super::output::{can_prompt, confirm_action, format_count, print_notice};
 use super::passphrase::PassphraseSource;
 use crate::api::{Client, Endpoint};
 use crate::process::{NodeSignal, signal_node};
-use crate::wipe::{self, DownloadRecords, RemainingFile, WipeReport};
-
-/// How long the node gets to close its links and exit, before it is killed.
-const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::wipe::{self, DownloadRecords, EXIT_TIMEOUT, RemainingFile, WipeReport};
 
 #[derive(Args)]
 pub(super) struct WipeArguments {
@@ -42,6 +39,12 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
         ensure!(confirm_action(&question)?, "nothing was wiped");
     }
     let records = DownloadRecords::read(data_directory);
+    // Only a wipe that may delete the downloads reads the database before it destroys the keys.
+    let stored_files =
+        (arguments.downloads || !arguments.yes).then(|| SealedInventory::read(data_directory));
+    let open_stored_files = |passphrase: Option<&str>| {
+        stored_files.as_ref().map_or(Ok(Default::default()), |files| files.open(passphrase))
+    };
     let _ = defer_interruption();
     // The rest of the wipe tries again, and reports any other failure.
     if let Err(error @ vesna_store::Error::NotInitialized { .. }) =
@@ -53,11 +56,8 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let wipe_result =
         end_process(data_directory).and_then(|()| wipe::delete_directory(data_directory));
     // A running node's list is newer than the stored one, and needs no passphrase.
-    let files = file_list
-        .try_recv()
-        .ok()
-        .map(|list| (list, None))
-        .or_else(|| records.open_inventory(None).ok());
+    let files =
+        file_list.try_recv().ok().map(|list| (list, None)).or_else(|| open_stored_files(None).ok());
     let may_have_files =
         files.as_ref().is_none_or(|(list, damage)| !list.is_empty() || damage.is_some());
     let question = "The keys are destroyed. Delete the completed downloads too?";
@@ -66,9 +66,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
         print_notice("Wiped. Shared files and completed downloads are still on disk.");
         return print_remainder(&WipeReport { remaining_files, ..records.clean_up_directory() });
     }
-    let open_inventory =
-        || arguments.passphrase.unlock(|passphrase| records.open_inventory(passphrase));
-    let files = files.map_or_else(open_inventory, Ok);
+    let files = files.map_or_else(|| arguments.passphrase.unlock(open_stored_files), Ok);
     let no_files = DownloadInventory::default();
     let inventory = files.as_ref().map_or(&no_files, |(list, _)| list);
     let mut report = records.delete_files(inventory, |files| {

@@ -5,7 +5,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use vesna_migrate::SealedInventory;
 use vesna_node::Deletion;
 use vesna_store::{DownloadInventory, DownloadOrigin, Error, InventoryFile};
 
@@ -33,32 +32,21 @@ pub struct RemainingFile {
     pub reason: String,
 }
 
-/// What a data directory knows of its downloads. It is read before the wipe destroys it.
+/// What a data directory knows of its downloads besides their list. It is read before the wipe destroys it.
 pub(crate) struct DownloadRecords {
-    inventory: SealedInventory,
     download_directory: Option<PathBuf>,
     has_unrecorded_downloads: bool,
 }
 
 impl DownloadRecords {
-    /// Nothing may prevent a wipe, so a failure shows only in [`Self::open_inventory`].
+    /// It cannot fail, and waits for no lock.
     pub(crate) fn read(data_directory: &Path) -> Self {
         Self {
-            inventory: SealedInventory::read(data_directory),
             has_unrecorded_downloads: vesna_store::has_unrecorded_downloads(data_directory),
             download_directory: config::load(data_directory)
                 .ok()
                 .map(|config| config.download_directory),
         }
-    }
-
-    /// Returns the downloads of a node that was not running, and the message of an error that may
-    /// hide others. Only an absent or wrong passphrase is a failure, since the caller can ask again.
-    pub(crate) fn open_inventory(
-        &self,
-        passphrase: Option<&str>,
-    ) -> Result<(DownloadInventory, Option<String>), Error> {
-        self.inventory.open(passphrase)
     }
 
     /// Deletes the downloads of `inventory`. A failure does not spare the others. After all others,

@@ -90,6 +90,8 @@ mod upgrade;
 mod upgrade_0_3_0;
 mod upgrade_12702c6;
 mod upgrade_fb2d487;
+#[cfg(target_os = "linux")]
+mod urgent_commands;
 #[cfg(unix)]
 mod wipe;
 #[cfg(unix)]

@@ -58,6 +58,8 @@ export const SEARCH = {
     "Press Search to open this link. If it was made for you alone, its author can tell that the request is yours.",
   "search.severalStableLinks":
     "This text has links to several programmes. Only the first is opened: paste the others one at a time.",
+  "error.too_many_connections":
+    "Too many programs are connected to Vesna on this computer. Close some of them.",
   "error.too_many_event_streams":
     "Too many Vesna commands or pages are open on this computer. Close some of them.",
   "error.too_many_searches": "Too many searches are running. Try again in a few seconds.",
