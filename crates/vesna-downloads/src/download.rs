@@ -144,6 +144,9 @@ pub struct CollectionSummary {
     /// The listed paths of a signed collection at which its directory has other content.
     #[serde(default)]
     pub conflicting_paths: Vec<String>,
+    /// Whether it has no download, and each of its files was deleted by a command or never selected.
+    #[serde(default)]
+    pub is_emptied: bool,
     /// The key whose signature of the collection is valid, if it is signed.
     pub publisher_key: Option<String>,
     /// Orders the editions that have one key and one title.

@@ -39,7 +39,7 @@ pub use machine::{
     DeletedFile, Downloads, FoundDirectory, MAX_UNFINISHED_COUNT, NewEdition, NewPrefetch,
     Predecessor, RequestChanges, RequestError, RequestRow, RowContent, StoredRequests,
 };
-pub use plan::{Choices, ListedFile, Listing, Pending, SeriesId};
+pub use plan::{Choices, ErasedFile, ListedFile, Listing, Pending, SeriesId};
 pub use record::{FileRecord, SavedFile};
 pub use request::{COLLECTION_SUFFIX, EditionRank, Label, NewRequest, Request, has_file_extension};
 pub use selection::Selection;

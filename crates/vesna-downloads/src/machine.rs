@@ -301,7 +301,8 @@ impl Downloads {
 
     /// Resumes the entries among `ids` and their members that are not completed.
     ///
-    /// One that waits for a holder searches at once. A finished collection fetches all that it lacks.
+    /// One that waits for a holder searches at once. A finished collection fetches all that it lacks,
+    /// but a missing one no declined file.
     pub fn resume_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
         let ids = &self.resolve_ids(ids);
         let resumed_ids = self.list_file_ids(ids, |entry| {
@@ -347,10 +348,15 @@ impl Downloads {
         summary.map_or(0, |summary| summary.file_count - summary.requested_file_count)
     }
 
-    /// Fetches every file that the collection `id` lacks, declined or not.
+    /// Fetches every file that the collection `id` lacks. Resuming a missing one only repairs it,
+    /// so its declined files then stay declined.
     fn select_remaining_files(&mut self, now: Time, id: u64) {
         let Some(entry) = self.entries.get(id) else { return };
         let Some(collection) = entry.get_collection() else { return };
+        let is_repair = entry.state == DownloadState::Missing;
+        if is_repair && self.is_emptied(id) {
+            return;
+        }
         if collection.listing.unknown_file_count > 0 {
             let Request { output_path, mount_point, is_network_only, .. } =
                 collection.request.clone();
@@ -359,12 +365,14 @@ impl Downloads {
             return;
         }
         let first_member_id = collection.first_member_id;
-        let declined = collection.declined.clone();
+        let declined = if is_repair { BTreeSet::new() } else { collection.declined.clone() };
         let is_missing = |&index: &usize| {
-            !self.entries.get(collection.get_member_id(index)).is_some_and(DownloadEntry::is_saved)
+            let member = self.entries.get(collection.get_member_id(index));
+            let is_skipped = is_repair && collection.declined.contains(&index);
+            !is_skipped && !member.is_some_and(DownloadEntry::is_saved)
         };
         let missing_indexes = (0..collection.listing.files.len()).filter(is_missing).collect();
-        self.update_collection(id, |collection| collection.declined.clear());
+        self.update_collection(id, |own| own.declined.retain(|index| !declined.contains(index)));
         for index in declined {
             self.report_change(first_member_id + index as u64, Change::State);
         }

@@ -24,9 +24,23 @@ pub struct Listing {
     pub serial: u64,
     /// The files, in order.
     pub files: Vec<ListedFile>,
-    /// The number of further files, if the list was imported without the collection's content.
+    /// The number of further files, if the list was imported without the collection's content, or
+    /// its names are erased.
     #[serde(default)]
     pub unknown_file_count: usize,
+    /// Those of them whose names went with the collection's last download.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub erased_files: Vec<ErasedFile>,
+}
+
+/// What the next edition needs of a file of a [`Listing`], so that it keeps that file's choice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasedFile {
+    hash: ContentHash,
+    /// The hash of its path, by which a correction is recognized.
+    path_hash: ContentHash,
+    is_declined: bool,
+    is_never_selected: bool,
 }
 
 /// One file of a [`Listing`].
@@ -76,6 +90,38 @@ pub struct Choices {
 }
 
 impl Listing {
+    /// Returns the listing without the name of any file. Each of them keeps its part of `choices`.
+    pub(crate) fn erase_names(&self, choices: &Choices) -> Self {
+        let erased_files = self.files.iter().enumerate().map(|(index, file)| ErasedFile {
+            hash: file.hash,
+            path_hash: file.hash_path(),
+            is_declined: choices.declined.contains(&index),
+            is_never_selected: choices.never_selected.contains(&index),
+        });
+        Self {
+            title: self.title.clone(),
+            publisher_key: self.publisher_key.clone(),
+            serial: self.serial,
+            files: Vec::new(),
+            unknown_file_count: self.unknown_file_count + self.files.len(),
+            erased_files: self.erased_files.iter().cloned().chain(erased_files).collect(),
+        }
+    }
+
+    /// Like [`Self::find_predecessors`], among the erased files of `earlier`.
+    fn find_erased_predecessors<'a>(&self, earlier: &'a Self) -> Vec<Option<&'a ErasedFile>> {
+        let hashes: HashSet<ContentHash> = self.files.iter().map(|file| file.hash).collect();
+        let iter_erased = || earlier.erased_files.iter();
+        let by_hash: HashMap<_, _> = iter_erased().map(|file| (file.hash, file)).collect();
+        let by_path: HashMap<_, _> = (iter_erased().filter(|file| !hashes.contains(&file.hash)))
+            .map(|file| (file.path_hash, file))
+            .collect();
+        let find_predecessor = |file: &ListedFile| {
+            by_hash.get(&file.hash).or_else(|| by_path.get(&file.hash_path())).copied()
+        };
+        self.files.iter().map(find_predecessor).collect()
+    }
+
     pub(crate) fn find_unmatched_path<'a>(&self, selection: &'a Selection) -> Option<&'a str> {
         selection.find_unmatched_path(self.files.iter().map(|file| (&*file.path, file.hash)))
     }
@@ -150,6 +196,10 @@ impl Listing {
 }
 
 impl ListedFile {
+    fn hash_path(&self) -> ContentHash {
+        ContentHash::from_content(self.path.as_bytes())
+    }
+
     pub(crate) fn to_label(&self) -> Label {
         let (directory, name) = self.path.rsplit_once('/').unwrap_or(("", &self.path));
         Label { name: name.into(), directory: directory.into(), size: Some(self.size) }
@@ -197,6 +247,8 @@ impl Choices {
             selections.iter().any(|selection| !matches!(selection, Selection::Paths(_)));
         let predecessors = earlier
             .map(|earlier| listing.find_predecessors(earlier.listing, &earlier.choices.declined));
+        let erased_predecessors =
+            earlier.map(|earlier| listing.find_erased_predecessors(earlier.listing));
         let mut choices = Self::default();
         let mut declined_hashes = HashSet::new();
         if let Some(earlier) = earlier {
@@ -206,6 +258,7 @@ impl Choices {
         }
         for (index, file) in listing.files.iter().enumerate() {
             let predecessor = predecessors.as_ref().and_then(|indexes| indexes[index]);
+            let erased = erased_predecessors.as_ref().and_then(|files| files[index]);
             let (is_declined, is_never_selected, pending) = match earlier.zip(predecessor) {
                 Some((earlier, predecessor)) => {
                     let is_declined = earlier.choices.declined.contains(&predecessor);
@@ -218,6 +271,7 @@ impl Choices {
                         pending.filter(|_| !is_deferred),
                     )
                 }
+                None if let Some(file) = erased => (file.is_declined, file.is_never_selected, None),
                 None if declined_hashes.contains(&file.hash) => (true, false, None),
                 None if selects_new_files => (false, false, Some(Pending::RUNNING)),
                 None => (!selections.is_empty(), true, None),
@@ -239,7 +293,9 @@ impl EarlierEdition<'_> {
             .map(|(_, file)| file);
         let mut skipped_hashes: HashSet<ContentHash> =
             kept_files.chain(&listing.files).map(|file| file.hash).collect();
+        let erased_files = self.listing.erased_files.iter().filter(|file| file.is_declined);
         (self.listing.files.iter().map(|file| file.hash))
+            .chain(erased_files.map(|file| file.hash))
             .chain(self.choices.unlisted_declined.iter().copied())
             .filter(|&hash| skipped_hashes.insert(hash))
             .take(MAX_UNLISTED_DECLINED_COUNT)

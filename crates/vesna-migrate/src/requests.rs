@@ -158,6 +158,7 @@ fn list_members(old: &OldRequest, collection: &OldCollection, members: &[&OldReq
         serial: collection.serial,
         files: members.iter().map(to_file).collect(),
         unknown_file_count: collection.listed_file_count.saturating_sub(members.len()),
+        erased_files: Vec::new(),
     }
 }
 

@@ -3,6 +3,7 @@
 mod collection;
 mod destination;
 mod directories;
+mod download_disk;
 mod flusher;
 mod mount_point;
 mod operations;
@@ -27,7 +28,7 @@ pub use self::collection::expects_collection;
 pub use self::destination::{Output, OutputKind, check_download_directory};
 use self::directories::Directories;
 use self::flusher::Flusher;
-pub use self::mount_point::find_mount_point;
+pub use self::mount_point::{check_mount_point, find_mount_point};
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
 pub(crate) use self::records::REQUEST_COMPLETIONS;
@@ -83,7 +84,7 @@ impl DownloadStore {
         let operations = Arc::new(Operations {
             full_imports: Default::default(),
             import_sources: Default::default(),
-            directories: Directories::new(directory.clone()),
+            directories: Directories::new(directory.clone())?,
             directory,
             library,
             records,
@@ -135,6 +136,8 @@ impl DownloadStore {
         // The separator makes it a directory even while it does not exist.
         self.download_directory = directory.join("");
         self.operations.directories.set_download_directory(directory);
+        let operations = self.operations.clone();
+        self.probes.submit((), move || operations.directories.locate_download_disk());
     }
 
     pub(crate) fn create_output_check(
@@ -144,6 +147,8 @@ impl DownloadStore {
         move |path| {
             let path = path.unwrap_or(&default_path);
             operations.directories.check_unreserved(path)?;
+            operations.directories.locate_download_disk();
+            operations.directories.check_disk(None, path)?;
             destination::check_disk_presence(&operations.records, path)?;
             destination::check_output_path(&operations.directory, path)
         }
@@ -157,6 +162,7 @@ impl DownloadStore {
             scope = CheckScope::Missing;
         }
         self.checks.submit((), move || {
+            operations.directories.locate_download_disk();
             operations.records.check_files(scope);
             let conflicts = directories.iter().map(|own| (own.id, operations.find_conflicts(own)));
             operations.report(DownloadEvent::Checked { conflicts: conflicts.collect() });

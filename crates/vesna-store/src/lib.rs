@@ -68,7 +68,7 @@ pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,
     DownloadOrigin, DownloadRecord, DownloadRecords, DownloadStat, InventoryFile, Output,
     OutputKind, SeriesContent, StoredPath, StreamBlock, Tombstone, TombstoneLocation,
-    check_download_directory, expects_collection, find_mount_point,
+    check_download_directory, check_mount_point, expects_collection, find_mount_point,
 };
 pub use encrypt::add_passphrase;
 pub use error::{CatalogError, CollectionError, Error, ErrorKind, ExportError, PublicationError};
@@ -96,6 +96,7 @@ pub use mirror::{
 };
 pub use panic::install_panic_hook;
 pub use publisher_key::{PublisherError, PublisherKey, SigningKey};
+pub use regular_file::has_been_read;
 pub use saved_download::SavedDownload;
 pub use store::Store;
 pub use vesna_downloads::path_format;

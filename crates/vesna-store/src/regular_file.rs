@@ -6,8 +6,33 @@ use std::path::Path;
 
 /// Opens the regular file at the canonical `path`, and fails if a name in it has become a link.
 pub(crate) fn open_regular_file(path: &Path) -> io::Result<File> {
-    let file = open_without_links(path)?;
+    let file = preserve_access_time(open_without_links(path)?);
     if file.metadata()?.is_file() { Ok(file) } else { Err(io::ErrorKind::InvalidInput.into()) }
+}
+
+/// Opens `path` like [`File::open`], but its reads do not count for [`has_been_read`].
+pub(crate) fn open_untracked(path: &Path) -> io::Result<File> {
+    File::open(path).map(preserve_access_time)
+}
+
+/// Only Linux has that flag, and refuses it for another user's file, which is no download.
+fn preserve_access_time(file: File) -> File {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+        let _ = fcntl_getfl(&file).and_then(|flags| fcntl_setfl(&file, flags | OFlags::NOATIME));
+    }
+    file
+}
+
+/// Returns whether the access time shows that another program has read the file at `path` since it
+/// was written. On other systems than Linux, the node's own reads would look the same.
+pub fn has_been_read(path: &Path) -> bool {
+    let compare_times = || {
+        let metadata = path.symlink_metadata()?;
+        io::Result::Ok(metadata.accessed()? > metadata.modified()?)
+    };
+    cfg!(target_os = "linux") && compare_times().unwrap_or(false)
 }
 
 /// Without `openat2`, each name is opened relative to the one before it, so no rename in between

@@ -126,6 +126,7 @@ impl Collection {
             serial: self.serial,
             files: self.members.iter().map(CollectionMember::to_listed_file).collect(),
             unknown_file_count: 0,
+            erased_files: Vec::new(),
         }
     }
 }

@@ -49,6 +49,59 @@ test_download_is_not_saved_below_an_unmounted_disk() {
     kill_node detached
 }
 
+test_download_directory_needs_its_disk_without_any_record() {
+    mkdir vault_disk vault && mount -t tmpfs tmpfs vault_disk && mkdir vault_disk/radio
+    mount --bind vault_disk vault
+    create_downloader vaulted
+    kill -STOP "${pids[source]}"
+    until has_download_field vaulted '"id":1'; do
+        timeout 1 "$binary" --data-dir vaulted/data get "$hash" >/dev/null 2>&1 || true
+    done
+    kill_node vaulted
+    sed -i "/download_directory =/d; 1i download_directory = \"$root/vault/radio\"" vaulted/data/config.toml
+    start_node vaulted
+    run_quietly vaulted download list
+    kill_node vaulted
+    umount vault
+    start_node vaulted
+    kill -CONT "${pids[source]}"
+    wait_until has_ended vaulted
+    has_download_field vaulted output_disk_absent || fail "the waiting request ignores the absent disk"
+    run_quietly vaulted download cancel 1
+    if run_quietly vaulted get "$hash"; then fail "a request for the absent disk was completed"; fi
+    grep -qF "is absent" output || fail "a request for the absent disk was not refused"
+    [[ -z $(ls -A vault) ]] || fail "something was created below the mount point"
+    mount --bind vault_disk vault
+    run_quietly vaulted get "$hash"
+    expect_completion vaulted vault_disk/radio/recording.ogg
+}
+
+test_output_needs_the_disk_of_a_waiting_request() {
+    mkdir awaited_disk awaited && mount -t tmpfs tmpfs awaited_disk && mkdir awaited_disk/radio
+    mount --bind awaited_disk awaited
+    create_downloader awaiting
+    kill -STOP "${pids[source]}"
+    until has_download_field awaiting '"id":1'; do request_download awaiting "$root/awaited/radio"; done
+    run_quietly awaiting download pause 1
+    umount awaited
+    kill -CONT "${pids[source]}"
+    run_quietly awaiting get "$hash" --output "$root/awaited/radio/later/" || true
+    [[ -z $(ls -A awaited) ]] || fail "the file was saved below the mount point"
+}
+
+test_wipe_goes_on_after_a_read_only_disk() {
+    create_downloader sealed
+    request_download sealed "$root/sealed/a.ogg"
+    wait_until has_verified sealed 1
+    kill_node sealed
+    mkdir -p sealed/data/{deposits,trees} && mount -t tmpfs tmpfs sealed/data/deposits
+    mkdir sealed/data/deposits/1 && touch "sealed/data/deposits/1/$hash" "sealed/data/trees/$hash"
+    mount -o remount,ro sealed/data/deposits
+    if run_quietly sealed wipe --yes; then fail "the wipe hides the files that remain"; fi
+    grep -qF deposits output || fail "the read-only disk is not named: $(<output)"
+    [[ ! -e sealed/data/partial && ! -e sealed/data/trees ]] || fail "files remain on the writable disk"
+}
+
 test_full_destination_blocks_no_other() {
     mkdir tiny && mount -t tmpfs -o size=1M tmpfs tiny
     create_downloader blocked

@@ -4,7 +4,9 @@ use vesna_proto::Time;
 
 use crate::entry::{Activity, DownloadEntry};
 use crate::members::{MemberStage, Members};
-use crate::{Change, CollectionSummary, DownloadFailure, DownloadState, Downloads, Presence};
+use crate::{
+    Change, CollectionSummary, DownloadFailure, DownloadState, Downloads, Listing, Presence,
+};
 
 /// Members start in order, while fewer than this many are running or the running ones lack fewer
 /// than [`WINDOW_BYTES`]. The first episodes are so the first to be playable, and the next member's
@@ -144,11 +146,21 @@ impl Downloads {
             conflicting_paths: (collection.conflicts.iter())
                 .map(|&index| collection.listing.files[index].path.clone())
                 .collect(),
+            is_emptied: self.is_emptied(entry.id),
             publisher_key: collection.listing.publisher_key.clone(),
             serial: collection.listing.serial,
             is_superseded: collection.is_superseded,
             ..CollectionSummary::default()
         })
+    }
+
+    /// See [`CollectionSummary::is_emptied`].
+    pub(super) fn is_emptied(&self, id: u64) -> bool {
+        let Some(collection) = self.get_collection(id) else { return false };
+        let Listing { files, unknown_file_count, erased_files, .. } = &*collection.listing;
+        self.find_first_member(id).is_none()
+            && collection.declined.union(&collection.never_selected).count() == files.len()
+            && erased_files.len() == *unknown_file_count
     }
 
     fn find_first_member(&self, id: u64) -> Option<&DownloadEntry> {

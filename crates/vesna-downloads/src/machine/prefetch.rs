@@ -32,8 +32,10 @@ impl Downloads {
     /// The request is not stored until the edition has arrived, and no command repeats it.
     pub fn start_prefetch(&mut self, now: Time, new: NewPrefetch) -> Result<u64, RequestError> {
         self.check_capacity(1 + new.file_hashes.len())?;
-        let is_open =
-            |entry: &DownloadEntry| entry.get_collection().is_some() && entry.removal.is_none();
+        let is_open = |entry: &DownloadEntry| {
+            entry.get_collection().is_some_and(|own| own.listing.erased_files.is_empty())
+                && entry.removal.is_none()
+        };
         let id = if let Some(id) = self.entries.list_ids(new.hash, is_open).pop() {
             self.select_prefetched(now, id, &new.file_hashes);
             id

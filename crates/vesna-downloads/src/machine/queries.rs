@@ -1,5 +1,6 @@
 //! Reads the list.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use vesna_proto::{ContentHash, FileInfo};
@@ -149,9 +150,18 @@ impl Downloads {
         Some(&entry.get_collection()?.directory)
     }
 
-    /// Returns the directory of each collection, cleared or not.
+    /// Returns the directory of each collection, cleared or not, unless its names are erased.
     pub fn list_collection_directories(&self) -> Vec<PathBuf> {
-        self.entries.collections_by_directory.keys().cloned().collect()
+        let collections = self.iter_collections().map(|(_, collection)| collection);
+        let named = collections.filter(|collection| collection.listing.erased_files.is_empty());
+        named.map(|collection| collection.directory.clone()).collect()
+    }
+
+    /// Returns the mount points of the disks for which requests are unfinished.
+    pub fn list_requested_mount_points(&self) -> BTreeSet<PathBuf> {
+        let entries = self.entries.iter().filter(|entry| !entry.state.is_finished());
+        let paths = entries.filter_map(|entry| entry.get_request()?.mount_point.as_ref());
+        BTreeSet::from_iter(paths).into_iter().cloned().collect()
     }
 
     /// Returns the IDs of the collections whose stable links have yet to be looked up.

@@ -112,8 +112,20 @@ impl Downloads {
     }
 
     /// Handles the answer to [`Action::Remove`]. Without `is_removed`, the entry stays.
-    pub fn handle_removed(&mut self, now: Time, id: u64, is_removed: bool) {
-        let Some(entry) = self.entries.get(id) else { return };
+    ///
+    /// Returns false if another [`Action::Remove`] for `id` follows.
+    pub fn handle_removed(&mut self, now: Time, id: u64, is_removed: bool) -> bool {
+        let Some(entry) = self.entries.get(id) else { return true };
+        if entry.has_refusable_removal() {
+            let hash = entry.hash;
+            self.entries.update(id, |entry| match &mut entry.removal {
+                Some(stage) if is_removed => (stage.is_started, entry.file) = (false, None),
+                _ => entry.removal = None,
+            });
+            self.advance_transfer(now, hash);
+            self.refresh_collections(now);
+            return !is_removed;
+        }
         let kept_record = entry.to_record().filter(|_| entry.find_deletion().is_none());
         let collection_id = entry.get_membership().map(|membership| membership.id);
         if !is_removed {
@@ -129,13 +141,38 @@ impl Downloads {
             });
             self.decline_member(id);
         } else {
+            let has_deleted_file = entry.find_deletion().is_some();
             self.decline_member(id);
             self.drop_entry(now, id);
-            collection_id.into_iter().for_each(|id| self.drop_emptied_collection(now, id));
+            if let Some(id) = collection_id {
+                self.drop_emptied_collection(now, id);
+                if has_deleted_file {
+                    self.erase_names(id);
+                }
+            }
             // Unless another request has the file, it gets a cleared entry.
             kept_record.into_iter().for_each(|record| self.apply_record(now, record));
         }
         self.refresh_collections(now);
+        true
+    }
+
+    /// Erases the names that the collection `id` lists, if none of its files is saved or selected.
+    fn erase_names(&mut self, id: u64) {
+        let Some(collection) = self.get_collection(id).filter(|_| self.is_emptied(id)) else {
+            return;
+        };
+        let listing = collection.listing.erase_names(&self.get_choices(id));
+        self.update_collection(id, |collection| {
+            collection.listing = listing.into();
+            collection.declined.clear();
+            collection.never_selected.clear();
+            collection.prefetched.clear();
+            collection.former_paths.clear();
+            collection.conflicts.clear();
+        });
+        self.unstored_listing_ids.insert(id);
+        self.report_change(id, Change::State);
     }
 
     /// Erases the collection `id` if it has no member and is unsigned. A signed one stays listed, so
@@ -276,6 +313,12 @@ impl Downloads {
 }
 
 impl DownloadEntry {
+    /// Returns whether the entry is being fetched again, and the storage may refuse to delete its
+    /// earlier file. Its partial data stays until the storage has answered.
+    pub(super) fn has_refusable_removal(&self) -> bool {
+        !self.state.is_finished() && self.file.is_some() && self.find_deletion().is_some()
+    }
+
     fn is_being_cleared(&self) -> bool {
         self.removal
             .is_some_and(|stage| matches!(stage.removal, Removal::KeepFile | Removal::DeleteIfNew))

@@ -20,7 +20,8 @@ pub struct StoredRequests {
     pub last_id: u64,
     /// The requests, by ID.
     pub rows: BTreeMap<u64, RequestRow>,
-    /// The lists of the collections, by the ID of their request. They never change.
+    /// The lists of the collections, by the ID of their request. They change only when
+    /// their names are erased.
     pub listings: BTreeMap<u64, Arc<Listing>>,
     /// The file of each [`crate::Target::id`] that was completed after its row was stored. The storage
     /// adds it in the transaction of the file's record, so no kill repeats a completed download.

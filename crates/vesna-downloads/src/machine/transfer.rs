@@ -258,7 +258,9 @@ impl Downloads {
     fn end_transfer(&mut self, hash: ContentHash) {
         self.stop_receiving(hash);
         self.transfers.remove(&hash);
-        if !self.entries.iter_by_hash(hash).any(DownloadEntry::needs_content) {
+        let may_need_content =
+            |entry: &DownloadEntry| entry.needs_content() || entry.has_refusable_removal();
+        if !self.entries.iter_by_hash(hash).any(may_need_content) {
             self.actions.push_back(Action::DiscardPartial(hash));
         }
         self.issue_removals(hash);

@@ -25,6 +25,7 @@ pub(crate) fn create_listing(numbers: Range<usize>, publisher_key: Option<&str>)
         serial: 0,
         files: numbers.map(create_file).collect(),
         unknown_file_count: 0,
+        erased_files: Vec::new(),
     }
 }
 

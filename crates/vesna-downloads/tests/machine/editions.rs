@@ -167,3 +167,44 @@ fn episode_is_a_member_only_while_its_record_is_in_the_directory() {
         assert_eq!(harness.downloads.list_cleared_downloads().len(), cleared_count, "{path}");
     }
 }
+
+fn delete_member(harness: &mut Harness, number: usize) {
+    let id = harness.downloads.list_by_hash(create_hash(number))[0].id;
+    harness.downloads.remove_requests(harness.now, &[id], Removal::DeleteFile).unwrap();
+    harness.confirm_removals();
+}
+
+#[test]
+fn names_go_with_the_last_file_and_its_choices_stay() {
+    let mut harness = Harness::new();
+    let id = open_collection(&mut harness, 1000, create_signed(0..2, 1));
+    complete_episodes(&mut harness, 0..2);
+    (0..2).for_each(|number| delete_member(&mut harness, number));
+    assert!(!harness.serialize_list().contains(".mp3"));
+    harness.restart();
+    harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+    harness.run_actions();
+    assert_transfers(&harness, []);
+    assert!(harness.get(id).collection.unwrap().is_emptied);
+
+    let mut listing = create_signed(0..3, 2);
+    listing.files[0].path = "renamed.mp3".into();
+    listing.files[1].hash = create_hash(100);
+    let id = open_collection(&mut harness, 1001, listing);
+    assert_eq!(get_directory(&harness, id), PathBuf::from(DIRECTORY));
+    assert_transfers(&harness, [2]);
+}
+
+#[test]
+fn resuming_a_missing_collection_fetches_no_deleted_file() {
+    let mut harness = Harness::new();
+    let id = open_collection(&mut harness, 1000, create_signed(0..2, 1));
+    complete_episodes(&mut harness, 0..2);
+    delete_member(&mut harness, 0);
+    let member_id = harness.downloads.list_by_hash(create_hash(1))[0].id;
+    harness.set_presence(member_id, Presence::Gone);
+    assert_eq!(harness.get_state(id), DownloadState::Missing);
+    harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+    harness.run_actions();
+    assert_transfers(&harness, [1]);
+}

@@ -145,6 +145,9 @@ fn resume_collection(world: &mut World) {
     // After a name conflict, it only checks the names again.
     let is_finished = world.expected.selected.is_empty() && collection.failure.is_none();
     for number in world.list_episodes() {
+        if collection.state == DownloadState::Missing && world.expected.declined.contains(&number) {
+            continue;
+        }
         let is_missing = !world.is_saved(number) && (is_finished || world.has_record(number));
         if is_missing || world.expected.selected.contains_key(&number) {
             if is_finished || !world.expected.declined.contains(&number) {

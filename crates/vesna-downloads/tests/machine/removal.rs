@@ -140,3 +140,25 @@ fn oldest_of_10_001_completed_requests_is_cleared() {
     let cleared = harness.downloads.list_cleared_downloads();
     assert!(cleared.iter().map(|download| download.hash).eq([create_hash(0)]));
 }
+
+#[test]
+fn partial_download_stays_until_the_earlier_file_is_deleted() {
+    let mut harness = Harness::new();
+    let id = harness.download_file(1, "a.mp3");
+    harness.set_presence(id, Presence::Altered);
+    harness.start(create_request(1, "a.mp3"));
+    harness.pending.clear();
+    harness.downloads.remove_requests(harness.now, &[id], Removal::DeleteFile).unwrap();
+    harness.run_actions();
+    assert!(matches!(std::mem::take(&mut harness.pending)[..], [Action::Remove { .. }]));
+    assert!(harness.downloads.handle_removed(harness.now, id, false));
+    harness.run_actions();
+    assert_eq!((harness.get_state(id), &harness.pending), (DownloadState::Running, &vec![]));
+    assert!(harness.transfers.contains_key(&create_hash(1)));
+
+    harness.downloads.remove_requests(harness.now, &[id], Removal::ForceDelete).unwrap();
+    assert_eq!(harness.confirm_removals(), [Path::new("/downloads/a.mp3")]);
+    assert!(matches!(harness.pending[..], [Action::DiscardPartial(_), Action::Remove { .. }]));
+    assert!(harness.confirm_removals().is_empty());
+    assert_eq!(harness.downloads.list_downloads(), []);
+}

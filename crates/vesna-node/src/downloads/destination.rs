@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use vesna_downloads::NewRequest;
 use vesna_proto::ContentHash;
-use vesna_store::{Library, Output, OutputKind};
+use vesna_store::{DownloadRecords, Output, OutputKind};
 
 use super::jobs::JobKind;
 use super::{BATCH_LEN, DownloadDriver};
@@ -34,8 +34,16 @@ impl DownloadDriver {
         let repetition_flags =
             Vec::from_iter(requests.iter().map(|request| self.machine.is_requested(request)));
         let store = context.protocol.storage();
-        let (library, check_output) = (store.library().clone(), store.create_output_check());
-        let check = move || check_outputs(requests, repetition_flags, &library, check_output);
+        let (records, check_path) = (store.download_records().clone(), store.create_output_check());
+        let mount_points = self.machine.list_requested_mount_points();
+        // Saving below the mount point of a waiting request would make its disk look present.
+        let check_output = move |path: Option<&Path>| {
+            for (mount_point, path) in mount_points.iter().filter_map(|own| Some(own).zip(path)) {
+                vesna_store::check_mount_point(Some(mount_point), path)?;
+            }
+            check_path(path)
+        };
+        let check = move || check_outputs(requests, repetition_flags, &records, check_output);
         self.jobs.submit(JobKind::Destinations, check, |downloads, context, result| {
             let CheckedRequests { requests, files } = match result {
                 Ok(checked) => checked,
@@ -94,7 +102,7 @@ struct CheckedRequests {
 fn check_outputs(
     mut requests: Vec<NewRequest>,
     repetition_flags: Vec<bool>,
-    library: &Library,
+    records: &DownloadRecords,
     check_output: impl Fn(Option<&Path>) -> Result<Output, vesna_store::Error>,
 ) -> Result<CheckedRequests, Error> {
     let mut files = Vec::new();
@@ -110,7 +118,8 @@ fn check_outputs(
             request.mount_point = output.mount_point.clone();
             match (output.kind, path) {
                 (OutputKind::File, Some(path)) => {
-                    if path.symlink_metadata().is_ok() && !is_held_at(library, &request.hash, &path)
+                    if let Ok(metadata) = path.symlink_metadata()
+                        && !records.has_content(&path, &request.hash, metadata.len())
                     {
                         return Err(DownloadCommandError::OutputPathExists { path }.into());
                     }
@@ -125,9 +134,4 @@ fn check_outputs(
         }
     }
     Ok(CheckedRequests { requests, files })
-}
-
-fn is_held_at(library: &Library, hash: &ContentHash, path: &Path) -> bool {
-    let copies = library.list_copies(hash);
-    path.canonicalize().is_ok_and(|path| copies.iter().any(|copy| copy.path == path))
 }

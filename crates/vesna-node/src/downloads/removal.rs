@@ -167,6 +167,9 @@ impl DownloadDriver {
             Ok(plan) if options.files.as_ref().is_some_and(|shown| !is_confirmed(&plan, shown)) => {
                 return responder.send(Err(DownloadCommandError::DeletionChanged.into()));
             }
+            Ok(plan) if let Some(error) = find_refusal(&plan, &options) => {
+                return responder.send(Err(error.into()));
+            }
             Ok(plan) => plan.copies,
             Err(error) => return responder.send(Err(error)),
         };
@@ -342,7 +345,9 @@ impl DownloadDriver {
         id: u64,
         result: Result<(), Error>,
     ) {
-        self.machine.handle_removed(context.time, id, result.is_ok());
+        if !self.machine.handle_removed(context.time, id, result.is_ok()) {
+            return self.run_actions(context);
+        }
         for removal in &mut self.removals {
             if removal.ids.remove(&id) && removal.result.is_ok() {
                 removal.result = result.clone();
@@ -357,11 +362,28 @@ impl DownloadDriver {
             let PendingRemoval { result, responder, .. } = removal;
             let erase_and_reply = self.jobs.create_callback(|downloads, context, committed| {
                 let reply = move || responder.send(result.and(committed));
+                let directories = downloads.machine.list_collection_directories();
+                downloads.fetched_collections.retain_directories(context, directories);
                 downloads.fetched_collections.erase_deleted_files(context, reply);
             });
             self.storage.run_after_commit(context.now, erase_and_reply);
         }
     }
+}
+
+/// Returns why the storage would refuse a file of `plan`, so that the command deletes no other.
+fn find_refusal(plan: &DeletionPlan, options: &DeleteOptions) -> Option<vesna_store::Error> {
+    if options.force || options.files.is_some() {
+        return None;
+    }
+    plan.files.iter().find_map(|file| {
+        let path = PathBuf::from(&file.path);
+        match file.presence {
+            Presence::Altered => Some(vesna_store::Error::DownloadChanged { path }),
+            Presence::DiskAbsent => Some(vesna_store::Error::DownloadDiskAbsent { path }),
+            _ => file.is_unproven.then_some(vesna_store::Error::DownloadOriginUnknown { path }),
+        }
+    })
 }
 
 /// Returns whether each file of `plan` that needs a confirmation is among those `shown`. Another

@@ -116,8 +116,8 @@ impl Handle {
 
     /// Opens the shared file or the completed download with `hash` for verified reads.
     pub fn open_content(&self, hash: ContentHash) -> Reply<ContentReader> {
-        self.query_library(move |library| {
-            library.open_content(&hash).map_err(|error| match error {
+        self.run_procedure(move |handle| {
+            handle.get_library().wait()?.open_content(&hash).map_err(|error| match error {
                 ReadError::Unavailable | ReadError::Pending => {
                     DownloadCommandError::FileNotHeld.into()
                 }

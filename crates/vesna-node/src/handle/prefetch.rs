@@ -10,8 +10,8 @@ use vesna_store::{Announcement, Follow, Prefetch, PublisherError};
 use crate::command::Command;
 use crate::editions::{EditionError, PrefetchPlan, find_active_prefetch, record_requests};
 use crate::{
-    ContentHash, DownloadState, EditionStatus, Error, FollowStatus, Handle, MAX_KEEP_COUNT, Reply,
-    StableLink, get_unix_time,
+    ContentHash, Download, DownloadState, EditionStatus, Error, FollowStatus, Handle,
+    MAX_KEEP_COUNT, Reply, StableLink, get_unix_time,
 };
 
 /// How long a prefetch waits for the list of its edition, which has just been offered.
@@ -119,7 +119,16 @@ impl Handle {
         let files = self.run_when_current(None, move |downloads, context, responder| {
             responder.send(Ok(downloads.list_prefetched(context, series_id)));
         });
-        let files = files.wait()?.into_iter().map(Into::into).collect();
+        let mut files = files.wait()?;
+        // The user may be listening to a file in another player.
+        let is_read = |file: &mut Download| {
+            file.state == DownloadState::Completed
+                && file.path.as_ref().is_some_and(|path| vesna_store::has_been_read(path.as_ref()))
+        };
+        for file in files.extract_if(.., is_read) {
+            self.claim_download(file.hash).wait()?;
+        }
+        let files = files.into_iter().map(Into::into).collect();
         let plan = PrefetchPlan::new(prefetch, &follow.members, files, get_unix_time());
         let has_work = plan != PrefetchPlan::default();
         Ok(has_work.then_some(PrefetchStep { follow, edition, series_id, plan }))

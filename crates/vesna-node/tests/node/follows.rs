@@ -87,6 +87,30 @@ fn start_of_a_playback_makes_a_prefetched_episode_an_ordinary_download() {
     assert!(download.id == file.id && !download.is_prefetched, "{download:?}");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn prefetched_episode_that_another_program_has_read_is_kept() {
+    let (listener, publisher, link) = start_programme(&["1.mp3"]);
+    listener.add_follow(link.clone(), Some(1)).wait().unwrap();
+    probe_until(&listener, &link, 1);
+    prefetch_until(&listener, &link, &["1.mp3"]);
+    // A read sets this time, unless the file system is mounted with `noatime`.
+    let file = fs::File::open(listener.resolve_path("downloads/News/1.mp3")).unwrap();
+    let read_time =
+        file.metadata().unwrap().modified().unwrap() + std::time::Duration::from_secs(1);
+    file.set_times(fs::FileTimes::new().set_accessed(read_time)).unwrap();
+
+    publish_episodes(&publisher, &["2.mp3"]);
+    probe_until(&listener, &link, 2);
+    wait_until(|| {
+        let _ = listener.prefetch_episodes(link.clone()).wait();
+        listener.resolve_path("downloads/News/2.mp3").exists()
+    });
+    listener.prefetch_episodes(link).wait().unwrap();
+    let files = list_files(&listener);
+    assert!(files.len() == 2 && !files[0].is_prefetched, "{files:?}");
+}
+
 #[test]
 fn redirect_stops_prefetching_until_the_user_chooses_it_again() {
     let (listener, publisher, link) = start_programme(&["1.mp3"]);

@@ -84,21 +84,21 @@ pub fn may_have_only_copies(path: &Path) -> bool {
         || build_file_path(path, PUBLISHERS).exists()
 }
 
+/// A failure, as on one read-only disk, does not spare the other files. It returns the first.
 pub(crate) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
     temporary::delete_recorded_files(directory);
+    let mut results = Vec::new();
     for path in list_files(directory)? {
         if kept_names.iter().all(|name| path != build_file_path(directory, name)) {
-            fs::remove_file(&path).add_context("delete", &path)?;
+            results.push(fs::remove_file(&path).add_context("delete", &path));
         }
     }
     for path in staging::list_directories(directory) {
-        fs::remove_dir_all(&path).add_context("delete", &path)?;
+        results.push(fs::remove_dir_all(&path).add_context("delete", &path));
     }
     for deposit in fs::read_dir(directory.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten() {
-        delete_content_files(&deposit.path())?;
+        results.push(delete_content_files(&deposit.path()));
     }
-    for name in SUBDIRECTORIES {
-        delete_content_files(&directory.join(name))?;
-    }
-    Ok(())
+    results.extend(SUBDIRECTORIES.map(|name| delete_content_files(&directory.join(name))));
+    results.into_iter().collect()
 }

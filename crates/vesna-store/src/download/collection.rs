@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use vesna_downloads::{Target, TargetKind, has_file_extension};
 use vesna_proto::ContentHash;
 
-use super::mount_point::check_mount_point;
 use super::operations::Operations;
 use super::partial::{self, PartialPaths};
 use crate::content_file::ContentFile;
@@ -45,7 +44,7 @@ impl Operations {
         let collection = Collection::parse(&content)?;
         let parent = target.output_path.as_deref().unwrap_or(Path::new(""));
         self.directories.check_unreserved(parent)?;
-        check_mount_point(target.mount_point.as_deref(), parent)?;
+        self.directories.check_disk(target.mount_point.as_deref(), parent)?;
         let directory = self.directories.reserve_vacant_directory(parent, &collection.title);
         Ok(Some((collection, content, directory)))
     }

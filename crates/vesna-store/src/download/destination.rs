@@ -8,7 +8,7 @@ use std::sync::Arc;
 use vesna_downloads::{SavedFile, Target, TargetKind};
 
 use super::directories::Directories;
-use super::mount_point::{check_mount_point, find_mount_point, has_visible_file};
+use super::mount_point::{find_mount_point, has_visible_file};
 use super::records::{DownloadRecords, has_trailing_separator};
 use crate::error::{IoResultExt, is_disk_full};
 use crate::file_name::NameLimit;
@@ -79,7 +79,7 @@ impl Destination {
 
     /// Creates the directory, unless the disk that it was requested on is no longer mounted.
     pub(super) fn create_directory(&self, directories: &Directories) -> Result<(), Error> {
-        check_mount_point(self.mount_point.as_deref(), &self.directory)?;
+        directories.check_disk(self.mount_point.as_deref(), &self.directory)?;
         if let Some(output_directory) = self.get_output_directory() {
             directories.claim_output_directory(output_directory);
         }

@@ -11,7 +11,8 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use vesna_downloads::{RETRACTED_SUFFIX, get_retracted_directory};
 
-use super::mount_point::has_visible_file;
+use super::download_disk::DownloadDisk;
+use super::mount_point::{check_mount_point, has_visible_file};
 use super::records::has_trailing_separator;
 use crate::file_name::NameLimit;
 use crate::{DataDirectory, Error, file_name};
@@ -29,18 +30,36 @@ pub(super) struct Directories {
     in_use: Mutex<Vec<Weak<Path>>>,
     /// Where a request without an output path saves its file.
     download_directory: Mutex<PathBuf>,
+    download_disk: DownloadDisk,
     /// The output directories that the node has created in this run.
     claimed: Mutex<HashSet<PathBuf>>,
 }
 
 impl Directories {
-    pub(super) fn new(data_directory: DataDirectory) -> Self {
+    pub(super) fn new(data_directory: DataDirectory) -> Result<Self, Error> {
+        let download_disk = DownloadDisk::load(data_directory.clone())?;
         let (reserved, in_use, download_directory, claimed) = Default::default();
-        Self { data_directory, reserved, in_use, download_directory, claimed }
+        Ok(Self { data_directory, reserved, in_use, download_directory, download_disk, claimed })
     }
 
     pub(super) fn set_download_directory(&self, path: &Path) {
         *self.download_directory.lock() = path.to_owned();
+    }
+
+    /// Records on which disk the download directory is. It reads the disk.
+    pub(super) fn locate_download_disk(&self) {
+        let directory = self.download_directory.lock().clone();
+        // The setting follows the start.
+        if directory.is_absolute() {
+            self.download_disk.update_location(&directory);
+        }
+    }
+
+    /// Fails if `path` is below the `mount_point` of its request, or that of the download directory,
+    /// and no disk is mounted there.
+    pub(super) fn check_disk(&self, mount_point: Option<&Path>, path: &Path) -> Result<(), Error> {
+        check_mount_point(mount_point, path)?;
+        self.download_disk.check_presence(path)
     }
 
     /// Returns `path` below the canonical path of the data directory if it is inside that, so that

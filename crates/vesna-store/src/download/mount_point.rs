@@ -27,7 +27,7 @@ pub(super) fn has_visible_file(directory: &Path) -> bool {
 ///
 /// The disk's files may have been copied to the parent's file system for good, as on a new
 /// computer. The first directory below `mount_point` then exists.
-pub(super) fn check_mount_point(mount_point: Option<&Path>, directory: &Path) -> Result<(), Error> {
+pub fn check_mount_point(mount_point: Option<&Path>, directory: &Path) -> Result<(), Error> {
     let Some(mount_point) = mount_point.filter(|path| !is_mount_point(path)) else { return Ok(()) };
     let resolved = directory.ancestors().find_map(|ancestor| {
         Some(ancestor.canonicalize().ok()?.join(directory.strip_prefix(ancestor).ok()?))

@@ -19,6 +19,7 @@ use super::partial;
 use super::records::{DownloadRecords, NewFile};
 use crate::content_file::ContentFile;
 use crate::error::IoResultExt;
+use crate::regular_file::open_untracked;
 use crate::{DataDirectory, Error, content_file, platform};
 
 const BUFFER_LEN: usize = 128 * 1024;
@@ -97,7 +98,7 @@ impl SaveAttempt<'_> {
 
     /// Copies `source` through a hidden file beside the destination.
     pub(super) fn copy_from(&self, source: &Path) -> Result<PathBuf, Error> {
-        self.copy_content(File::open(source).add_context("read", source)?)
+        self.copy_content(open_untracked(source).add_context("read", source)?)
     }
 
     pub(super) fn copy_content(&self, content: impl Read) -> Result<PathBuf, Error> {
@@ -141,7 +142,7 @@ impl SaveAttempt<'_> {
     pub(super) fn has_content(&self, path: &Path) -> bool {
         fs::symlink_metadata(path)
             .is_ok_and(|data| data.is_file() && self.size.is_none_or(|size| size == data.len()))
-            && File::open(path)
+            && open_untracked(path)
                 .and_then(|file| self.copy_and_verify(&file, io::sink()))
                 .unwrap_or(false)
     }

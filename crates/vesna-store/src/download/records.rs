@@ -4,6 +4,8 @@
 //! that the node created. It is none if it was there before its request, or if the user has accepted
 //! it into the library under another path. See `journal/download-record.md`.
 //!
+//! Only the very file that the node created is deleted without a confirmation.
+//!
 //! A record is durable before its file has a name, and is erased only after the file is gone.
 
 mod check;
@@ -16,6 +18,7 @@ mod saving;
 mod series;
 mod state;
 mod tombstone;
+mod trash;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -253,6 +256,11 @@ impl DownloadLookup for DownloadRecords {
 
     fn has_download_size(&self, size: u64) -> bool {
         self.state.read().has_size(size)
+    }
+
+    fn rehash_download(&self, hash: &ContentHash) -> bool {
+        let paths = self.state.read().list_paths(hash);
+        paths.iter().any(|path| self.rehash_file(path))
     }
 
     fn is_download_directory(&self, directory: &Path) -> bool {

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use vesna_downloads::{ListedFile, SignedDirectory, Target};
 
 use super::destination::Destination;
-use super::mount_point::check_mount_point;
 use super::operations::Operations;
 use crate::Error;
 
@@ -42,7 +41,7 @@ impl Operations {
         if self.is_stopping.load(Ordering::Relaxed) {
             return Ok(false);
         }
-        check_mount_point(target.mount_point.as_deref(), directory)?;
+        self.directories.check_disk(target.mount_point.as_deref(), directory)?;
         if !old.path.starts_with(directory) && !self.directories.is_usable_for_renames(directory) {
             return Ok(false);
         }

@@ -22,7 +22,18 @@ pub struct ContentReader {
 
 impl Library {
     /// Opens the shared file or the completed download with `hash`, whether or not it is offered.
+    /// It first hashes a download that the cache has no current hash or tree of.
     pub fn open_content(self: &Arc<Self>, hash: &ContentHash) -> Result<ContentReader, ReadError> {
+        match self.open_cached_content(hash) {
+            Err(_) if self.rehash_download(hash) => self.open_cached_content(hash),
+            result => result,
+        }
+    }
+
+    fn open_cached_content(
+        self: &Arc<Self>,
+        hash: &ContentHash,
+    ) -> Result<ContentReader, ReadError> {
         let (scanned, offer) = self.find_held_copy(hash).ok_or(ReadError::Unavailable)?;
         let local_file = LocalFile::new(&scanned, offer);
         let file = OpenFile::open(scanned, &self.cache)
@@ -47,12 +58,19 @@ impl ContentReader {
     fn load_chunk(&mut self, index: u32) -> io::Result<()> {
         self.chunk_index = None;
         self.encoded_chunk.clear();
-        if let Err(error) = self.file.read_chunk(index, &mut self.encoded_chunk) {
-            if let Some(library) = self.library.upgrade() {
-                library.report_corruption(&self.local_file.path);
+        let mut result = self.file.read_chunk(index, &mut self.encoded_chunk);
+        if result.is_err()
+            && let Some(library) = self.library.upgrade()
+        {
+            library.report_corruption(&self.local_file.path);
+            // The tree may be damaged, and the file intact.
+            if let Ok(reader) = library.open_content(&self.local_file.file.hash) {
+                (self.file, self.local_file) = (reader.file, reader.local_file);
+                self.encoded_chunk.clear();
+                result = self.file.read_chunk(index, &mut self.encoded_chunk);
             }
-            return Err(io::Error::new(io::ErrorKind::InvalidData, error));
         }
+        result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         self.chunk_index = Some(index);
         Ok(())
     }

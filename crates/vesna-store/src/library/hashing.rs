@@ -276,6 +276,22 @@ impl Library {
         Ok(JobResult { file, is_download })
     }
 
+    /// Hashes the file at `path` and stores its tree. It reads no tags.
+    pub(super) fn read_held_file(&self, path: &Path) -> io::Result<ScannedFile> {
+        let content = open_regular_file(path)?;
+        let stat = FileStat::new(&content.metadata()?);
+        let job = Job {
+            path: path.as_os_str().into(),
+            stat,
+            entry: None,
+            is_shared: false,
+            previous: None,
+        };
+        let hash =
+            self.hash_and_store_tree(&job, &content, &mut Vec::new(), &Progress::new(&|_| {}))?;
+        Ok(ScannedFile::new(job.path, hash, stat))
+    }
+
     fn hash_and_store_tree(
         &self,
         job: &Job,
@@ -340,7 +356,7 @@ pub(crate) fn compute_file_hash(
     path: &Path,
     is_cancelled: impl Fn() -> bool,
 ) -> io::Result<ContentHash> {
-    let (file, mut hasher) = (File::open(path)?, blake3::Hasher::new());
+    let (file, mut hasher) = (crate::regular_file::open_untracked(path)?, blake3::Hasher::new());
     for _ in 0..file.metadata()?.len().div_ceil(BLOCK_LEN) {
         if is_cancelled() {
             return Err(io::ErrorKind::Interrupted.into());

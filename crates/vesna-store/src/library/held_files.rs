@@ -26,6 +26,11 @@ pub trait DownloadLookup: Send + Sync {
     fn is_download_directory(&self, _path: &Path) -> bool {
         false
     }
+
+    /// Calls [`Library::rehash_held_file`] for the downloads of `hash`, and returns whether one has it.
+    fn rehash_download(&self, _hash: &ContentHash) -> bool {
+        false
+    }
 }
 
 impl Library {
@@ -50,6 +55,30 @@ impl Library {
 
     pub(super) fn is_download_directory(&self, path: &Path) -> bool {
         self.query_download_lookup(|lookup| lookup.is_download_directory(path))
+    }
+
+    pub(super) fn rehash_download(&self, hash: &ContentHash) -> bool {
+        let lookup = self.download_lookup.read().as_ref().and_then(Weak::upgrade);
+        lookup.is_some_and(|lookup| lookup.rehash_download(hash))
+    }
+
+    /// Hashes the held file at the canonical `path` on this thread, and returns whether it has `hash`.
+    /// It can then be read.
+    pub(crate) fn rehash_held_file(&self, path: &Path, hash: ContentHash) -> io::Result<bool> {
+        let _trees = self.cache.retain_trees();
+        let file = self.read_held_file(path)?;
+        let has_hash = file.hash() == hash;
+        let mut table = self.table.write();
+        let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
+        if has_hash && let Some(facts) = facts.filter(|facts| facts.held.is_some()) {
+            let cached = facts.scanned.clone().filter(|old| old.hash() == hash);
+            let file = ScannedFile { stat: file.stat, ..cached.unwrap_or(file) };
+            table.insert_scanned_file(file, |facts| facts.observation = Observation::Current);
+        }
+        drop(table);
+        self.append_cache_records();
+        self.announce_changes();
+        Ok(has_hash)
     }
 
     /// Lets [`Self::find_file`] find the file at the canonical `path` while it has `hash`, and

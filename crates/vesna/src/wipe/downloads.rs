@@ -100,10 +100,18 @@ impl WipeReport {
     fn add_result(&mut self, file: &InventoryFile, result: Result<bool, Error>) {
         match result {
             Ok(is_deleted) => self.deleted_count += u64::from(is_deleted),
-            Err(error) => self.remaining_files.push(RemainingFile {
-                path: file.path.display().to_string(),
-                reason: vesna_node::Error::from(error).reason,
-            }),
+            Err(mut error) => {
+                // An error whose path is not Unicode has no reason.
+                if let Error::DownloadChanged { path }
+                | Error::DownloadOriginUnknown { path }
+                | Error::DownloadDiskAbsent { path } = &mut error
+                {
+                    path.clear();
+                }
+                let reason = vesna_node::Error::from(error).reason;
+                self.remaining_files
+                    .push(RemainingFile { path: file.path.display().to_string(), reason });
+            }
         }
     }
 }

@@ -58,7 +58,7 @@ fn download_that_has_left_the_list_is_found_and_deleted() {
 }
 
 #[test]
-fn copy_in_the_directory_of_a_collection_is_a_download_unless_it_is_older_or_accepted() {
+fn copy_in_the_directory_of_a_collection_needs_a_confirmation_unless_it_is_older_or_accepted() {
     for is_wiped in [false, true] {
         let [node, source] = start_line();
         node.write_file("older.mp3", b"episode");
@@ -70,14 +70,19 @@ fn copy_in_the_directory_of_a_collection_is_a_download_unless_it_is_older_or_acc
             node.write_file(&format!("usb/Series/{name}"), b"episode");
         }
         node.expect_success(&["share", "add", "usb/Series/accepted.mp3"]);
+        let list_names =
+            || Vec::from_iter(read_directory(node.resolve_path("usb/Series")).into_keys());
         if is_wiped {
             let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
-            assert!(status == Some(1) && stderr.contains("accepted.mp3 (it may be"), "{stderr}");
+            let is_named = |name: &str| stderr.contains(&format!("{name}.mp3 (it may be"));
+            assert!(status == Some(1) && is_named("accepted") && is_named("copy"), "{stderr}");
+            assert_eq!(list_names(), ["accepted.mp3", "copy.mp3", "older.mp3"]);
         } else {
-            node.expect_success(&["download", "delete", "1", "--all-copies"]);
+            node.expect_failure(&["download", "delete", "1", "--all-copies"], "copy.mp3");
+            assert_eq!(list_names(), ["01.mp3", "accepted.mp3", "copy.mp3", "older.mp3"]);
+            node.expect_success(&["download", "delete", "1", "--all-copies", "--force"]);
+            assert_eq!(list_names(), ["accepted.mp3", "older.mp3"]);
         }
-        let names = read_directory(node.resolve_path("usb/Series")).into_keys();
-        assert_eq!(Vec::from_iter(names), ["accepted.mp3", "older.mp3"]);
     }
 }
 

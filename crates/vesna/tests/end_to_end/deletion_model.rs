@@ -2,7 +2,8 @@
 //!
 //! After each step, the node has deleted no file that a command did not name, has moved none, and
 //! has created only whole downloads. Every download is listed. The final wipe deletes each one or
-//! fails, and keeps every file of the user's, although those have the same content.
+//! fails, and keeps every file of the user's, although those have the same content. Only
+//! the inode that the node created is a download, whatever path and times another file has.
 //!
 //! `MODEL_SEEDS` and `MODEL_STEPS` select the sequences, as in [`crate::model`].
 
@@ -39,7 +40,7 @@ const ABSENT_DISK: &str = "files/unplugged";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
-    /// The user's original or edit. Nothing deletes it.
+    /// The user's original, copy or edit. Nothing deletes it.
     Own,
     /// It is listed, and Delete and the wipe delete it.
     Download,
@@ -122,7 +123,7 @@ impl Sequence {
             ("rename", 3, Self::rename_download),
             ("move out", 1, Self::move_download_out),
             ("remove", 1, Self::remove_download),
-            ("copy back", 2, Self::restore_download_without_times),
+            ("replace", 4, Self::replace_download),
             ("restart", 2, Self::restart_node),
             ("toggle disk", 2, Self::toggle_disk),
             ("snapshot disk", 1, Self::snapshot_disk),
@@ -338,7 +339,7 @@ impl Sequence {
         self.node.expect_success(&["download", "cancel", &id]);
     }
 
-    /// Moves an original to a path that a request may take or has taken, or beside one.
+    /// Moves or copies an original to a path that a request may take or has taken, or beside one.
     fn place_own_file(&mut self) {
         let Some(old_path) = self.choose_path(|path, _| path.starts_with("files/private")) else {
             return;
@@ -348,8 +349,13 @@ impl Sequence {
         let path = Path::new(output).join(directory).join(name.choose(&mut self.rng).unwrap());
         self.add_detail(&path);
         // The node must be the one that creates its directories.
-        if self.node.resolve_path(&path).parent().unwrap().exists() {
+        if !self.node.resolve_path(&path).parent().unwrap().exists() {
+            return;
+        }
+        if self.rng.random_bool(0.5) {
             self.move_file(&old_path, path, Class::Own);
+        } else {
+            self.write_file(path, self.files[&old_path].content.clone(), Class::Own);
         }
     }
 
@@ -384,9 +390,34 @@ impl Sequence {
         self.files.remove(&path);
     }
 
-    fn restore_download_without_times(&mut self) {
+    /// Puts another file with the same content at the path of a download, as `cp`, `cp -p` or `ln` does.
+    fn replace_download(&mut self) {
         let Some(path) = self.choose_download() else { return };
-        self.write_file(path.clone(), self.files[&path].content.clone(), Class::Download);
+        let [target, temporary] =
+            [&path, Path::new("temporary")].map(|own| self.node.resolve_path(own));
+        let modified_time = target.metadata().unwrap().modified().unwrap();
+        let content = self.files[&path].content.clone();
+        let is_original = |own: &Path, file: &ModelFile| {
+            own.starts_with("files/private") && file.content == content
+        };
+        let (method, original) = (self.rng.random_range(0..3), self.list_paths(is_original).pop());
+        self.add_detail(method);
+        match (method, original) {
+            (0, Some(original)) => {
+                fs::hard_link(self.node.resolve_path(original), &temporary).unwrap()
+            }
+            _ => fs::write(&temporary, &content).unwrap(),
+        }
+        if method == 1 {
+            fs::File::options()
+                .write(true)
+                .open(&temporary)
+                .unwrap()
+                .set_modified(modified_time)
+                .unwrap();
+        }
+        fs::rename(temporary, target).unwrap();
+        self.files.insert(path, ModelFile { content, class: Class::Own });
     }
 
     fn restart_node(&mut self) {

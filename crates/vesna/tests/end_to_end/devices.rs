@@ -133,3 +133,20 @@ fn bad_input_is_refused_and_turns_nothing_on() {
     assert_eq!(node.query_json(&["device", "list"])[0]["devices"], serde_json::json!([]));
     assert_eq!(node.query_json(&["device", "listen", "OFF "])[0]["state"], "off");
 }
+
+#[test]
+fn feed_lists_every_recording_also_while_its_disk_is_absent() {
+    let [listener, publisher] = start_line();
+    publish_episode(&publisher, "a.mp3");
+    let link = get_stable_link(&publish_episode(&publisher, "b.wma"));
+    listener.expect_success(&["follow", "add", &link]);
+    listener.expect_success(&["get", &link, "--output", "usb/"]);
+    let url = add_feed(&listener, "app", &link);
+    let feed = fetch_url(&url).unwrap();
+    assert_eq!(feed.1.matches("<item>").count(), 2);
+
+    std::fs::rename(listener.resolve_path("usb"), listener.resolve_path("absent")).unwrap();
+    wait_until(|| listener.query_json(&["download", "list"])[0]["presence"] == "disk_absent");
+    assert_eq!(fetch_url(&url), Some(feed));
+    assert_eq!(fetch_url(&format!("{url}/{}.mp3", blake3::hash(b"a.mp3"))).unwrap().0, 503);
+}

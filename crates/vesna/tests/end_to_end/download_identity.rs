@@ -229,7 +229,7 @@ fn download_at_a_path_that_is_not_unicode_is_listed_stored_and_deleted() {
     fs::write(directory.join("2.mp3"), "edit 2").unwrap();
     node.expect_failure(&["download", "delete", "2"], "has changed");
     fs::write(directory.join("2.mp3"), "take 2").unwrap();
-    node.expect_success(&["wipe", "--yes", "--downloads"]);
+    node.expect_success(&["wipe", "--yes", "--downloads", "--unproven"]);
     assert_eq!(read_directory(&directory), to_map(&[]));
 }
 

@@ -227,54 +227,55 @@ fn file_that_may_be_the_users_own_is_deleted_once_that_is_confirmed() {
 }
 
 #[test]
-fn download_that_was_backdated_or_restored_from_a_copy_is_wiped() {
-    let [node, source] = &start_line();
-    for name in ["backdated.mp3", "restored.mp3"] {
-        source.share_file(name, name.as_bytes());
-        node.expect_success(&["get", &create_link(name, name.as_bytes()), "-o", "usb/"]);
+fn file_that_another_program_has_written_is_deleted_only_after_a_confirmation() {
+    type Replacement = fn(&TestNode);
+    let replacements: [Replacement; 5] = [
+        |node| node.write_file("usb/talk.mp3", b"talk"),
+        |node| {
+            set_modified_time(
+                node,
+                "usb/talk.mp3",
+                SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 30),
+            )
+        },
+        |node| {
+            node.write_file("original.mp3", b"talk");
+            move_file(node, "original.mp3", "usb/talk.mp3");
+        },
+        |node| {
+            let time = node.resolve_path("usb/talk.mp3").metadata().unwrap().modified().unwrap();
+            node.write_file("copy.mp3", b"talk");
+            set_modified_time(node, "copy.mp3", time);
+            move_file(node, "copy.mp3", "usb/talk.mp3");
+        },
+        |node| {
+            fs::remove_dir_all(node.resolve_path("usb")).unwrap();
+            node.write_file("usb/talk.mp3", b"talk");
+        },
+    ];
+    for replace_file in replacements {
+        for (is_stopped, is_confirmed) in [(false, false), (true, false), (true, true)] {
+            let [mut node, source] = start_line();
+            source.share_file("talk.mp3", b"talk");
+            node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+            node.stop_process();
+            replace_file(&node);
+            if !is_stopped {
+                node.run(&[]);
+                node.expect_failure(&["download", "delete", "1"], "may be your own");
+            }
+            if is_confirmed {
+                node.expect_success(&[WIPE, &["--unproven"]].concat());
+            } else {
+                let (status, stderr) = run_command(&node, WIPE);
+                assert!(
+                    status == Some(1) && stderr.contains("talk.mp3 (it may be your own"),
+                    "{stderr}"
+                );
+            }
+            assert_eq!(node.resolve_path("usb/talk.mp3").exists(), !is_confirmed);
+        }
     }
-    set_modified_time(
-        node,
-        "usb/backdated.mp3",
-        SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 30),
-    );
-    let time = node.resolve_path("usb/restored.mp3").metadata().unwrap().modified().unwrap();
-    node.write_file("copy.mp3", b"restored.mp3");
-    set_modified_time(node, "copy.mp3", time);
-    move_file(node, "copy.mp3", "usb/restored.mp3");
-    node.expect_success(WIPE);
-    assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[]));
-}
-
-#[test]
-fn copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it() {
-    let [mut node, source] = start_line();
-    node.write_file("private/moved.mp3", b"moved.mp3");
-    for name in ["copied.mp3", "moved.mp3"] {
-        source.share_file(name, name.as_bytes());
-        node.expect_success(&["get", &create_link(name, name.as_bytes()), "-o", "usb/"]);
-    }
-    node.stop_process();
-    let time = node.resolve_path("usb/copied.mp3").metadata().unwrap().modified().unwrap();
-    fs::remove_dir_all(node.resolve_path("usb")).unwrap();
-    node.write_file("usb/copied.mp3", b"copied.mp3");
-    set_modified_time(&node, "usb/copied.mp3", time);
-    move_file(&node, "private/moved.mp3", "usb/moved.mp3");
-    let (status, stderr) = run_command(&node, WIPE);
-    assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[("moved.mp3", "moved.mp3")]));
-    assert!(status == Some(1) && stderr.contains("moved.mp3"), "{stderr}");
-}
-
-#[test]
-fn download_that_was_restored_without_its_times_is_wiped() {
-    let [mut node, source] = start_line();
-    source.share_file("talk.mp3", b"talk");
-    node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
-    node.stop_process();
-    fs::remove_dir_all(node.resolve_path("usb")).unwrap();
-    node.write_file("usb/talk.mp3", b"talk");
-    node.expect_success(WIPE);
-    assert!(!node.resolve_path("usb/talk.mp3").exists());
 }
 
 #[test]

@@ -179,7 +179,7 @@ fn wipe_deletes_restored_episodes_that_an_edition_has_moved() {
     listener.wait_for_friends();
     let link = publish_edition(&publisher, &[("renamed.mp3", "take 2"), FIRST_EDITION[2]]);
     listener.expect_success(&["get", &link, "-o", "usb/"]);
-    listener.expect_success(&["wipe", "--yes", "--downloads"]);
+    listener.expect_success(&["wipe", "--yes", "--downloads", "--unproven"]);
     assert_eq!(fs::read_dir(listener.resolve_path("usb")).unwrap().count(), 0);
 }
 

@@ -54,6 +54,8 @@ mod groups;
 mod harness;
 #[cfg(target_os = "linux")]
 mod input;
+#[cfg(unix)]
+mod intact_playback;
 mod mirror;
 mod mirror_faults;
 mod mirror_import;

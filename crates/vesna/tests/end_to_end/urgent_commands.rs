@@ -15,8 +15,7 @@ use crate::downloads::connect_client;
 use crate::harness::{TestNode, WAIT_TIMEOUT, send_signal, start_line, wait_until};
 use crate::operator::restore_from_page;
 
-/// The size of a sparse file that no machine hashes within [`WAIT_TIMEOUT`].
-const ENDLESS_FILE_LEN: u64 = 1 << 41;
+const ENDLESS_FILE_COUNT: usize = 40;
 
 /// Starts a long command, and returns the connections that keep it running.
 type Stall = fn(&TestNode) -> Vec<TcpStream>;
@@ -52,18 +51,19 @@ fn count_threads(node: &TestNode) -> usize {
     fs::read_dir(format!("/proc/{}/task", node.get_process_id())).unwrap().count()
 }
 
-fn create_endless_files(node: &TestNode, len: u64) -> Value {
-    for path in ["archive/1.mp3", "archive/2.mp3"] {
-        node.write_file(path, b"");
-        File::create(node.resolve_path(path)).unwrap().set_len(len).unwrap();
+/// Creates 2.5 TiB of sparse files with one content, which no machine hashes within [`WAIT_TIMEOUT`].
+fn create_endless_files(node: &TestNode) -> Value {
+    fs::create_dir(node.resolve_path("archive")).unwrap();
+    for index in 0..ENDLESS_FILE_COUNT {
+        let file = File::create(node.resolve_path(format!("archive/{index}.mp3"))).unwrap();
+        file.set_len(vesna_proto::MAX_FILE_SIZE).unwrap();
     }
     json!({ "path": node.resolve_path("archive") })
 }
 
 fn start_comparing_preview(node: &TestNode) -> Vec<TcpStream> {
-    let request = create_endless_files(node, ENDLESS_FILE_LEN);
-    let stream = open_request(node, "shares/preview", &request);
-    (0..2).for_each(|_| wait_for_text(&stream, r#""is_offered""#));
+    let stream = open_request(node, "shares/preview", &create_endless_files(node));
+    (0..ENDLESS_FILE_COUNT).for_each(|_| wait_for_text(&stream, r#""is_offered""#));
     vec![stream]
 }
 
@@ -78,16 +78,16 @@ fn start_unread_previews(node: &TestNode) -> Vec<TcpStream> {
 }
 
 fn start_acceptance(node: &TestNode) -> Vec<TcpStream> {
-    let stream = open_request(node, "shares/add", &create_endless_files(node, 1 << 35));
+    let stream = open_request(node, "shares/add", &create_endless_files(node));
     assert_eq!(read_status(&stream), 200);
     vec![stream]
 }
 
 fn start_lookups(node: &TestNode) -> Vec<TcpStream> {
     let client = connect_client(node);
-    let request = json!({ "path": node.resolve_path("radio"), "sign": true });
-    let collection: Value = client.post("collections/create", &request).unwrap();
-    let key = collection["publisher_key"].as_str().unwrap();
+    let key = vesna_store::Edition::sign_revocation(&vesna_store::SigningKey::from_seed(&[1; 32]))
+        .announcement
+        .key;
     let items = (0..600).map(|index| json!({ "hash": format!("vesna:{key}/programme{index}") }));
     let stream = open_request(node, "downloads/batch", &json!({ "items": Vec::from_iter(items) }));
     wait_until(|| count_threads(node) > MAX_LOOKUP_COUNT);
@@ -114,9 +114,11 @@ fn check_urgent_commands(stall: Stall) {
             assert!(!node.resolve_path("data").exists());
         },
         |node| {
-            let client = connect_client(node);
-            client.post::<()>("passphrase", &json!({ "new": "пять слов для узла" })).unwrap();
-            assert_eq!(client.get::<Value>("passphrase").unwrap()["has_passphrase"], true);
+            connect_client(node)
+                .post::<()>("passphrase", &json!({ "new": "пять слов для узла" }))
+                .unwrap();
+            let state: Value = connect_client(node).get("passphrase").unwrap();
+            assert_eq!(state["has_passphrase"], true);
         },
         |node| {
             let mut source = TestNode::start();
@@ -162,7 +164,7 @@ fn batch_of_lookups_is_bounded_and_blocks_no_urgent_command() {
 fn connections_beyond_the_limit_carry_only_urgent_requests() {
     let [mut node, _friend] = start_line();
     node.share_file("interview.mp3", b"interview");
-    let request = create_endless_files(&node, ENDLESS_FILE_LEN);
+    let request = json!({ "path": node.resolve_path("radio") });
     // A request whose body never comes keeps its connection, and costs nothing else.
     let Endpoint { address, token, .. } = Endpoint::read(&node.resolve_path("data")).unwrap();
     let head = format!(

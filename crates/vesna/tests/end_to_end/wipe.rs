@@ -250,3 +250,20 @@ fn wipe_outlasts_one_interruption_and_its_terminal() {
     assert!(process.wait().unwrap().success());
     assert_eq!(list_saved_names(&node), [""; 0]);
 }
+
+#[test]
+fn wipe_deletes_a_download_in_the_trash_and_keeps_a_copy_there() {
+    let [node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    for path in ["files/copy.mp3", "info/copy.mp3.trashinfo", "info/a.mp3.trashinfo"] {
+        node.write_file(&format!("share/Trash/{path}"), b"a.mp3");
+    }
+    let trash = node.resolve_path("share/Trash");
+    fs::rename(node.resolve_path("saved/a.mp3"), trash.join("files/a.mp3")).unwrap();
+    let mut command = node.build_command(&WIPE);
+    assert!(command.env("XDG_DATA_HOME", node.resolve_path("share")).status().unwrap().success());
+    for (directory, expected) in [("files", "copy.mp3"), ("info", "copy.mp3.trashinfo")] {
+        let entries = fs::read_dir(trash.join(directory)).unwrap();
+        assert_eq!(Vec::from_iter(entries.map(|entry| entry.unwrap().file_name())), [expected]);
+    }
+}

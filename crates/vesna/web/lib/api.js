@@ -51,6 +51,7 @@
  * @property {number} requested_file_count
  * @property {number} completed_file_count
  * @property {number} retracted_file_count
+ * @property {boolean} [is_emptied]
  * @property {string | null} publisher_key
  * @property {boolean} is_superseded
  * @property {boolean} is_revoked

@@ -179,6 +179,7 @@ class DownloadSection {
         hasEnded(item) && item.state,
         item.presence,
         Boolean(item.collection),
+        item.collection?.is_emptied,
       ]),
     (item) => createDownloadRow(item, () => this.#toggleMembers(item.id)),
   );

@@ -48,8 +48,9 @@ export function openWipeDialog({ canDeleteDownloads }) {
           delete_downloads: deleteDownloads.checked,
           delete_unproven: deleteUnproven.checked,
         };
-        const report = await sendRequest("POST", "/api/wipe", body);
+        // This comes first, since their searches and players may hold all of the browser's connections.
         logOutOtherTabs();
+        const report = await sendRequest("POST", "/api/wipe", body);
         setChildren(document.body, createReport(report, deleteDownloads.checked));
       },
       onCancel: () => dialog.close(),

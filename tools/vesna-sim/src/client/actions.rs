@@ -27,7 +27,7 @@ pub(super) fn execute_action(
             let file = SavedFile { path: target.hash.to_string().into(), size, directory_count: 0 };
             downloads.handle_published(now, target.id, Ok((file, true)));
         }
-        Action::Remove { id, .. } => downloads.handle_removed(now, id, true),
+        Action::Remove { id, .. } => _ = downloads.handle_removed(now, id, true),
         // No scenario cancels a download, and publishing has consumed the partial one.
         Action::DiscardPartial(_) | Action::StoreRequests { .. } => {}
         // No scenario has a collection.

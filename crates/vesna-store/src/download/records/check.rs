@@ -60,6 +60,27 @@ impl DownloadRecords {
         }
     }
 
+    /// Has the library hash the download at `path`, unless that is known to lack its content.
+    /// Returns whether it has it.
+    pub(super) fn rehash_file(&self, path: &Path) -> bool {
+        let Some(entry) = self.get_entry(path).filter(|entry| entry.is_saved()) else {
+            return false;
+        };
+        let TrackedRecord { record, altered_stat, .. } = &entry;
+        let may_be_intact = |state: ObservedFile| {
+            state.stat.size == record.size && Some(state.stat) != *altered_stat
+        };
+        if !record.read_state(path).is_ok_and(may_be_intact) {
+            return false;
+        }
+        let canonical_path = record.canonical_path.as_deref().unwrap_or(path);
+        let has_hash = self.library.rehash_held_file(canonical_path, record.hash).ok();
+        if has_hash == Some(false) {
+            self.verify_file(path, &record.hash);
+        }
+        has_hash == Some(true)
+    }
+
     fn update_presences(&self, changes: &mut Changes) {
         let paths = Vec::from_iter(self.state.read().iter_entries().map(|(path, _)| path.into()));
         let updates = paths.into_iter().filter_map(|path: PathBuf| {
@@ -107,6 +128,7 @@ impl DownloadRecords {
             entry.presence = Presence::Present;
             entry.altered_stat = None;
         } else {
+            entry.record.check_origin(state);
             entry.record.verified_stat = None;
             entry.presence = Presence::Altered;
             entry.altered_stat = Some(state.stat);

@@ -1,6 +1,6 @@
 //! The records apart from their node: for the wipe, which destroys that first, and for a backup.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,7 @@ use vesna_downloads::{Deletion, Presence};
 use super::record::resolve_parent;
 use super::state::Edit;
 use super::tombstone::{assign_tombstones, find_files};
+use super::trash::{delete_trash_info, find_trashed_files};
 use super::{
     DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadOrigin, DownloadRecord, DownloadRecords,
     StoredPath, Tombstone,
@@ -107,7 +108,7 @@ impl DownloadInventory {
     }
 
     /// Passes `visit` every file that is a download or is at the path of one, also on an absent
-    /// disk. Returns how many others the user has deleted by hand, or moved elsewhere.
+    /// disk or in the trash. Returns how many others the user has deleted by hand, or moved elsewhere.
     ///
     /// Unchanged files come first, the smallest first, so that no search or hash holds them up.
     pub fn visit_files(&self, mut visit: impl FnMut(InventoryFile)) -> u64 {
@@ -129,7 +130,7 @@ impl DownloadInventory {
                 Err(Presence::Gone) if record.is_pending() => continue,
                 Err(Presence::Gone) => missing.extend(tombstone.clone()),
                 Ok(state) if record.verified_stat != Some(state.stat) && tombstone.is_some() => {
-                    changed_files.push((resolve_parent(path), file));
+                    changed_files.push((resolve_parent(path), file, state));
                 }
                 _ => unchanged_files.push(file),
             }
@@ -143,9 +144,18 @@ impl DownloadInventory {
         // The search hashes each changed file, which may be another download by now.
         let mut found_files =
             find_files(&tombstones, |path| visited_paths.contains(path), || false);
-        let found_paths: HashSet<_> = found_files.iter().map(|found| &found.path).collect();
-        for (canonical_path, file) in changed_files {
-            if found_paths.contains(&canonical_path) {
+        let found_indexes: HashMap<_, _> = found_files
+            .iter()
+            .enumerate()
+            .map(|(index, found)| (found.path.clone(), index))
+            .collect();
+        for (canonical_path, file, state) in changed_files {
+            if let Some(&index) = found_indexes.get(&canonical_path) {
+                // Only the record, and not its tombstone, shows that the file was written again.
+                let found = &mut found_files[index].record;
+                if found.hash == file.record.hash && file.record.is_unproven(state) {
+                    found.origin = DownloadOrigin::Unproven;
+                }
                 missing.extend(Tombstone::from_record(key, &file.path, &file.record));
             } else {
                 visit(file.clone());
@@ -165,7 +175,12 @@ impl DownloadInventory {
         for found in found_files {
             visit(InventoryFile { path: found.path, record: found.record });
         }
-        missing.len() as u64
+        let trashed_files = find_trashed_files(&missing);
+        let trashed_count = assign_tombstones(&trashed_files).into_iter().flatten().count();
+        for found in trashed_files {
+            visit(InventoryFile { path: found.path, record: found.record });
+        }
+        (missing.len() - trashed_count) as u64
     }
 
     fn choose_key(&self) -> Result<HashKey, Error> {
@@ -185,6 +200,8 @@ impl InventoryFile {
         if has_file {
             fs::remove_file(path).allow_missing().add_context("delete", path)?;
         }
-        record.remove_empty_directories(path).map(|()| has_file)
+        record.remove_empty_directories(path)?;
+        path.ancestors().nth(record.directory_count).into_iter().for_each(delete_trash_info);
+        Ok(has_file)
     }
 }

@@ -30,7 +30,7 @@ pub struct DownloadRecord {
     /// Whether the node created the directory that the user chose.
     pub is_output_created: bool,
     /// When the file was created, by the clock of its file system, in nanoseconds since the Unix
-    /// epoch. An older file is the user's own.
+    /// epoch. A file with another creation time is another file.
     pub created_ns: u64,
     /// In seconds since the Unix epoch.
     pub saved_at_unix_s: u64,
@@ -131,10 +131,16 @@ impl DownloadRecord {
     /// Records that the file at `path` has the hash in `state`.
     pub(super) fn set_verified(&mut self, path: &Path, state: ObservedFile) {
         let canonical_path = resolve_parent(path);
+        self.check_origin(state);
         self.verified_stat = Some(state.stat);
         self.mount_point = find_mount_point(canonical_path.parent().unwrap_or(path));
         self.canonical_path = Some(canonical_path).filter(|canonical| canonical != path);
         self.absence = None;
+    }
+
+    /// Makes the record unproven for good if the file in `state` is. Call it before each change of
+    /// `verified_stat`.
+    pub(super) fn check_origin(&mut self, state: ObservedFile) {
         if self.is_unproven(state) {
             self.origin = DownloadOrigin::Unproven;
         }
@@ -144,11 +150,15 @@ impl DownloadRecord {
         self.origin == DownloadOrigin::Pending
     }
 
-    /// Returns whether the file in `state` may be the user's own, even if it has the hash.
+    /// Returns whether the file in `state` may be the user's own, even if it has the hash: it
+    /// is not the file that the node created, or another program has written it since.
     pub(super) fn is_unproven(&self, state: ObservedFile) -> bool {
         match self.origin {
             DownloadOrigin::Pending | DownloadOrigin::Created => {
-                state.is_older_than(self.created_ns)
+                state.created_ns != self.created_ns
+                    || self
+                        .verified_stat
+                        .is_some_and(|old| old.modified_ns != state.stat.modified_ns)
             }
             DownloadOrigin::Found => false,
             DownloadOrigin::Unproven => true,

@@ -55,6 +55,7 @@ impl DownloadRecords {
         let directories = Vec::from_iter(parent.ancestors().take(relative_path.iter().count() - 1));
         let is_created = |path: &&Path| !has_visible_file(path) || self.is_created_directory(path);
         let created_count = directories.iter().rposition(is_created).map_or(0, |index| index + 1);
+        old_state.into_iter().for_each(|state| entry.record.check_origin(state));
         entry.record.series_id = series_id.or(entry.record.series_id);
         entry.record.rename = Some(Box::new(Rename {
             path: relative_path.to_owned(),

@@ -139,8 +139,8 @@ impl Tombstone {
         });
         record.series_id = self.get_series_id();
         record.saved_at_unix_s = state.stat.modified_ns / 1_000_000_000;
-        if (self.location.as_ref())
-            .is_none_or(|location| location.is_unproven || state.is_older_than(location.created_ns))
+        if !self.describes_moved_file(state)
+            || self.location.as_ref().is_some_and(|location| location.is_unproven)
         {
             record.origin = DownloadOrigin::Unproven;
         }

@@ -11,7 +11,8 @@ use jiff::Timestamp;
 use jiff::fmt::StdFmtWrite;
 use jiff::fmt::rfc2822::DateTimePrinter;
 use vesna_node::{
-    ContentHash, Download, DownloadState, EditionListing, EditionStatus, ListedFile, StableLink,
+    ContentHash, Download, DownloadState, EditionListing, EditionStatus, ListedFile, Presence,
+    StableLink,
 };
 
 use crate::api::connections::Authentication;
@@ -56,7 +57,7 @@ async fn get_feed(
     let listing = app.node.get_followed_listing(link).await?;
     let mut downloads = app.node.list_downloads().await?;
     downloads.extend(app.node.list_cleared_downloads().await?);
-    let saved_times: HashMap<ContentHash, u64> = (downloads.iter().filter(|own| is_complete(own)))
+    let saved_times: HashMap<ContentHash, u64> = (downloads.iter().filter(|own| is_saved(own)))
         .map(|download| (download.hash, download.saved_at_unix_s.unwrap_or_default()))
         .collect();
     let url = format_url(&site, transport.0, &token);
@@ -77,9 +78,14 @@ async fn get_episode(
     let hash = file_name.split('.').next().and_then(|stem| stem.parse().ok());
     let hash: ContentHash = hash.ok_or_else(create_not_found)?;
     let listing = app.node.get_followed_listing(link).await?;
-    let download = app.node.find_playable_download(hash).await?.filter(is_complete);
-    if list_episodes(&listing, download.map(|_| (hash, 0)).into_iter().collect()).is_empty() {
+    let download = app.node.find_playable_download(hash).await?.filter(is_saved);
+    let download = download.ok_or_else(create_not_found)?;
+    if list_episodes(&listing, [(hash, 0)].into()).is_empty() {
         return Err(create_not_found());
+    }
+    if download.presence == Some(Presence::DiskAbsent) && app.node.open_content(hash).await.is_err()
+    {
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "the episode's disk is absent"));
     }
     get_content(app, Path(hash), method, headers).await
 }
@@ -101,8 +107,9 @@ fn create_not_found() -> ApiError {
     ApiError::new(StatusCode::NOT_FOUND, "the feed has no such episode")
 }
 
-fn is_complete(download: &Download) -> bool {
-    download.state == DownloadState::Completed
+/// An episode on an absent disk stays in the feed, since an app forgets one that has left it.
+fn is_saved(download: &Download) -> bool {
+    download.state == DownloadState::Completed || download.presence == Some(Presence::DiskAbsent)
 }
 
 /// Returns the recordings of the current edition that `saved_times` has, the newest first.
@@ -113,7 +120,9 @@ fn list_episodes(
     let is_revoked = listing.edition_status == EditionStatus::Revoked;
     let files = listing.files.iter().filter(|file| !file.is_retracted && !is_revoked);
     let episodes = files.filter_map(|file| {
-        let media_type = find_media_type(&file.name)?;
+        let is_recording = vesna_store::is_recording(file.name.as_ref());
+        let media_type =
+            find_media_type(&file.name).or(is_recording.then_some("application/octet-stream"))?;
         Some(Episode { file, media_type, saved_at_unix_s: saved_times.remove(&file.member.hash)? })
     });
     episodes.collect()
@@ -135,7 +144,7 @@ fn format_feed(url: &str, title: &str, episodes: Vec<Episode>) -> String {
         let date = Timestamp::from_second(date_unix_s as i64).unwrap_or_default();
         let mut date_text = String::new();
         let _ = DateTimePrinter::new().print_timestamp_rfc9110(&date, StdFmtWrite(&mut date_text));
-        // `find_media_type` has accepted the extension.
+        // `list_episodes` has accepted the extension.
         let (title, extension) = file.member.path.rsplit_once('.').unwrap_or_default();
         let (title, hash, size) = (escape_text(title), file.member.hash, file.member.size);
         feed += &format!(

@@ -91,7 +91,8 @@ impl Listener {
         self.close().await;
         let Some(site @ Site { network: Some(network), .. }) = site else { return Ok(()) };
         let app = &Arc::new(AppState {
- wiped_directory: Default::default(), wipe_stage: Default::default(),
+            wiped_directory: Default::default(),
+            wipe_stage: Default::default(),
             node: app.node.restrict_to_network(),
             data_directory: Default::default(),
             successor: Default::default(),

@@ -68,6 +68,8 @@ export const DOWNLOADS = {
   "downloads.missing": "The file was deleted, moved or changed. This entry will disappear soon.",
   "downloads.missingCollection":
     "None of its files is in {path}. If you renamed or moved that folder, press “Locate folder”.",
+  "downloads.emptied":
+    "No file is left. This entry keeps deleted files from returning; delete it to erase the title too.",
   "downloads.locate": "Locate folder",
   "downloads.locateTitle": "Where is “{name}” now?",
   "downloads.locateText":

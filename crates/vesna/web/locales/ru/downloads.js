@@ -72,6 +72,8 @@ export const DOWNLOADS = {
   "downloads.missing": "Файл удалён, перемещён или изменён. Эта строка скоро исчезнет.",
   "downloads.missingCollection":
     "В папке {path} нет файлов этой подборки. Если вы переименовали или переместили папку, нажмите «Указать папку».",
+  "downloads.emptied":
+    "Файлов не осталось. Эта строка не даёт удалённым файлам вернуться; удалите её, чтобы стереть и название.",
   "downloads.locate": "Указать папку",
   "downloads.locateTitle": "Где теперь подборка «{name}»?",
   "downloads.locateText":

@@ -99,7 +99,8 @@ export function createDownloadRow(initial, toggleMembers) {
       setText(facts, describeAmounts(download));
       setText(detail, describeState(download));
       detail.className = "muted";
-      if (state === "failed" || state === "missing") detail.classList.add("error");
+      const isMissing = state === "missing" && !collection?.is_emptied;
+      if (state === "failed" || isMissing) detail.classList.add("error");
       else if (download.is_retracted) detail.classList.add("warning");
       else if (stall && !ROUTINE_STALLS.includes(stall)) detail.classList.add("warning");
 
@@ -113,9 +114,9 @@ export function createDownloadRow(initial, toggleMembers) {
       setButtonLabel(mark, download.playback?.is_played ? "playback.unmark" : "playback.mark");
       fetchRest.hidden =
         state !== "completed" || collection?.requested_file_count === collection?.file_count;
-      locate.hidden = state !== "missing" || collection?.completed_file_count !== 0;
+      locate.hidden = !isMissing || collection?.completed_file_count !== 0;
       exportButton.hidden = !collection?.publisher_key || collection.completed_file_count === 0;
-      expand.hidden = !collection;
+      expand.hidden = !collection || Boolean(collection.is_emptied);
       expand.ariaExpanded = String(Boolean(download.isExpanded));
       setButtonLabel(expand, download.isExpanded ? "downloads.hideFiles" : "downloads.showFiles");
       footer.hidden = state !== "completed" && !collection;
@@ -153,19 +154,16 @@ function createActions(initial, getCurrent, toggle) {
     const cancel = () => confirmCancel([getCurrent()]);
     return [toggle, copyLink, createIconButton("downloads.cancel", "close", cancel)];
   }
+  const erase = createIconButton("downloads.delete", "trash", () => confirmDelete([getCurrent()]));
+  if (initial.collection?.is_emptied) return [copyLink, erase];
   const hasRequest = !initial.is_cleared && !initial.is_retracted;
   const remove =
     hasRequest &&
     createIconButton("downloads.remove", "close", () => sendCommand("cancel", [getCurrent()]));
   const isCompleted = initial.state === "completed";
   const hasFile = initial.state === "cancelled" ? initial.collection : initial.presence !== "gone";
-  if (!hasFile) return [hasRequest && toggle, copyLink, remove];
-  return [
-    !isCompleted && hasRequest && toggle,
-    copyLink,
-    createIconButton("downloads.delete", "trash", () => confirmDelete([getCurrent()])),
-    remove,
-  ];
+  if (!hasFile) return [hasRequest && toggle, copyLink, initial.collection && erase, remove];
+  return [!isCompleted && hasRequest && toggle, copyLink, erase, remove];
 }
 
 /** @param {Download} download */
@@ -235,6 +233,7 @@ function describeState(download) {
       if (is_retracted) return translate("downloads.retracted", { path });
       return member_of && path.endsWith(sanitizeText(name ?? "")) ? "" : path;
     case "missing":
+      if (collection?.is_emptied) return translate("downloads.emptied");
       if (presence === "altered" || presence === "disk_absent") {
         return translate(`downloads.presence.${presence}`, { path });
       }
