@@ -88,6 +88,7 @@ test("the old version of an edited recording is shown, saved and withdrawn", asy
   await clickButton(page, ENGLISH["deposit.files"]);
   const download = page.waitForEvent("download");
   await confirmDialog(page, ENGLISH["deposit.file.recover"]);
+  assert.equal((await download).suggestedFilename(), "recording.wav");
   assert.deepEqual(await readFile(await (await download).path()), Buffer.from(createWave(2)));
   await confirmDialog(page, ENGLISH["deposit.file.withdraw"]);
   const confirmation = page.getByRole("dialog").filter({ hasText: "may be its only copy" });

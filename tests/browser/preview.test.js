@@ -86,6 +86,21 @@ test("going back and stopping the share both keep the choices", async () => {
   assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
 });
 
+test("a flagged file that is unchecked again stays out, whatever the option says", async () => {
+  writeRecording("first.mp3", TAGGED_MP3);
+  writeRecording("second.mp3", Buffer.concat([TAGGED_MP3, Buffer.alloc(1)]));
+  writeRecording("third.mp3", Buffer.concat([TAGGED_MP3, Buffer.alloc(2)]));
+  await openPreview();
+  await dialog.getByLabel("Share first.mp3").check();
+  await dialog.getByText("Others will get 3 files").waitFor();
+  await dialog.getByLabel("Share all files that hold more").check();
+  await dialog.getByText("Others will get 5 files").waitFor();
+  await dialog.getByLabel("Share first.mp3").uncheck();
+  await clickButton(dialog, "Share");
+  const expected = ["episode.wav", "memo.wav", "second.mp3", "third.mp3"];
+  assert.deepEqual(await listOfferedNames(), expected);
+});
+
 test("nothing can be unchecked while the node reads the share", async () => {
   await openPreview();
   const routes = [];

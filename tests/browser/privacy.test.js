@@ -64,6 +64,12 @@ test("the browser's profile holds no query, name, hash, invite or token", async 
   await page.keyboard.press("Enter");
   const invite = await page.locator("dialog code").textContent();
   await page.reload();
+  await openView(page, "settings");
+  const storedControlCount = await page
+    .locator(":is(input, select):not([autocomplete=off])")
+    .count();
+  assert.equal(storedControlCount, 0);
+  await openView(page, "search");
   await submitSearch(page, QUERY);
   await findRow(page, FILE_NAME).waitFor();
   // Chromium writes web storage to disk after a delay, so the scan alone could miss it.

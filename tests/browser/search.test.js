@@ -77,6 +77,20 @@ test("a search that found no entry online is repeated until one is", async () =>
   await page.getByText(`${EPISODE_COUNT} recordings found`, { exact: true }).waitFor();
 });
 
+test("searches that wait for an entry leave the other tabs a connection", async () => {
+  const firstPage = await openPage(loner);
+  for (let tabCount = 0; tabCount < 7; tabCount++) {
+    const url = await loner.runCommand("web", "--no-open");
+    const [page] = await Promise.all([
+      firstPage.context().waitForEvent("page"),
+      firstPage.evaluate((address) => void window.open(address, "_blank", "noopener"), url),
+    ]);
+    await submitSearch(page, `Сахаров ${tabCount}`);
+    await page.getByText("the search has not left this computer").waitFor({ timeout: 30_000 });
+  }
+  await firstPage.close();
+});
+
 test("a continuation that found no entry online is repeated as a continuation", async () => {
   const page = await openPage(anna);
   const requests = [];

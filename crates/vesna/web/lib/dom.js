@@ -10,7 +10,10 @@
  * @returns {HTMLElementTagNameMap[Tag]}
  */
 export function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
+  const element = document.createElement(tag);
+  // Without this, a browser writes the value of a form control to its session file.
+  if ("autocomplete" in element) element.autocomplete = "off";
+  Object.assign(element, properties);
   setChildren(element, ...children);
   return element;
 }

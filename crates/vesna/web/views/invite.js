@@ -38,7 +38,7 @@ function openInviteDialog() {
     createElement("option", { value: link }, sanitizeClaim(title)),
   );
   const noOption = createElement("option", { value: "" }, translate("browse.inviteNone"));
-  const select = createElement("select", { autocomplete: "off" }, noOption, ...options);
+  const select = createElement("select", {}, noOption, ...options);
   const catalogField = createField("browse.invite", select, { hint: "browse.inviteHint" });
   dialog.show(
     createForm({

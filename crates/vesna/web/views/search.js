@@ -27,8 +27,9 @@ import { convertLink } from "./search-result.js";
 /** @typedef {{ word: string, replacement: string | null }} Suggestion */
 /** @typedef {"idle" | "link" | "searching" | "paging" | "complete" | "incomplete" | "offline"} State */
 
-/** The stream stays open for slow routes, and for an entry to come online. */
+/** The stream stays open for slow routes. */
 const SEARCH_TIMEOUT_S = 60;
+const OFFLINE_RETRY_INTERVAL_MS = 3000;
 const RENDER_INTERVAL_MS = 100;
 
 export class SearchView {
@@ -175,7 +176,9 @@ export class SearchView {
       more,
       search_id,
     };
-    for await (const update of readStream("/api/search", body, signal)) {
+    const request = new AbortController();
+    const requestSignal = AbortSignal.any([signal, request.signal]);
+    for await (const update of readStream("/api/search", body, requestSignal)) {
       if (signal.aborted) return;
       if ("hash" in update) {
         this.#list.add(update);
@@ -187,10 +190,15 @@ export class SearchView {
         setChildren(this.#suggestions, ...update.suggestions.map(this.#createSuggestion, this));
       }
       this.#renderTimer ||= setTimeout(() => this.#render(), RENDER_INTERVAL_MS);
+      // All tabs share six connections, and the wipe needs one. So a search holds none while it waits.
+      if (update.state === "offline") break;
     }
+    request.abort();
     if (signal.aborted) return;
-    // No entry came online within the timeout, and the search still waits for one.
     if (this.#state === "offline") {
+      do await new Promise((resolve) => setTimeout(resolve, OFFLINE_RETRY_INTERVAL_MS));
+      while (document.hidden && !signal.aborted);
+      if (signal.aborted) return;
       // A new search orders only its own results, and Download all would omit the earlier rows.
       if (!more) this.#list.clear();
       await this.#readUpdates(more, signal);

@@ -158,7 +158,8 @@ function createFileRow(file, reload) {
 }
 
 /**
- * Saves the custodian's copy of a file through the browser.
+ * Saves the custodian's copy of a file through the browser, whose history keeps its name. So
+ * that name has only the extension of the real one.
  * @param {DepositedFile} file
  */
 async function recoverFile({ hash, name, size }) {
@@ -169,5 +170,5 @@ async function recoverFile({ hash, name, size }) {
     chunks.push(chunk);
     received += chunk.length;
   }
-  saveFile(name, chunks);
+  saveFile(`recording${name.match(/\.[a-z0-9]{1,4}$/i)?.[0] ?? ""}`, chunks);
 }

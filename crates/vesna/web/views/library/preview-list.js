@@ -117,7 +117,12 @@ export class PreviewList {
     const checkbox = createInput({
       type: "checkbox",
       ariaLabel: translate("preview.include", { name: relativePath }),
-      onchange: () => this.#onChange(state, checkbox.checked),
+      onchange: () => {
+        const result = this.#onChange(state, checkbox.checked);
+        // The box shows the selection, also after a click that has not changed it.
+        checkbox.checked = state.isChecked;
+        return result;
+      },
     });
     const play = createIconButton("player.play", "play", () => this.#playFile(path, relativePath));
     let body = createBox("");

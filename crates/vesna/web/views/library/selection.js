@@ -158,10 +158,10 @@ export class Selection {
       this.#recordExclusions();
       return Boolean(reason);
     }
-    if (this.includedPaths.delete(path)) return true;
+    // An option may make the node accept a file that is not included, so it is excluded too.
     excludedPaths.add(path);
     this.#recordExclusions();
-    return false;
+    return this.includedPaths.delete(path);
   }
 
   listExcludedPaths() {
