@@ -4,6 +4,7 @@ import argparse
 import filecmp
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 import time
@@ -12,9 +13,11 @@ from contextlib import ExitStack
 from pathlib import Path
 
 EMULATORS = {"x86_64": [], "arm64": ["qemu-aarch64"], "armv7": ["qemu-arm"]}
+ELF_MACHINES = {"qemu-aarch64": 183, "qemu-arm": 40}
 TIMEOUT_S = 600
 LARGE_TIMEOUT_S = 3600
-SMALL_FILE_SIZE = 300_000
+# A download requests chunks ahead, by other code, only once a file has several megabytes.
+SMALL_FILE_SIZE = 20_000_000
 # Offsets beyond 2**31 and 2**32 overflow a 32-bit integer.
 LARGE_FILE_SIZE = 2**32 + 100_000
 MARKED_OFFSETS = [2**31 - 500, 2**32 - 500, LARGE_FILE_SIZE - 1000]
@@ -86,6 +89,19 @@ class Node:
             return response.read()
 
 
+def register_emulators():
+    """Lets an emulated node start its own program, which reads its tags.
+
+    The mount belongs to this user namespace, so the system's table stays as it is.
+    """
+    directory = Path("/proc/sys/fs/binfmt_misc")
+    subprocess.run(["mount", "-t", "binfmt_misc", "none", directory], check=True)
+    for name, machine in ELF_MACHINES.items():
+        # The rule matches the type and the machine of an ELF executable, at offset 16.
+        magic, mask = f"\\x02\\x00\\x{machine:02x}\\x00", "\\xfe\\xff\\xff\\xff"
+        (directory / "register").write_text(f":{name}:M:16:{magic}:{mask}:{shutil.which(name)}:")
+
+
 def check_static(path):
     headers = subprocess.check_output(["readelf", "--program-headers", "--dynamic", path])
     assert b"INTERP" not in headers and b"NEEDED" not in headers, f"{path} is not static"
@@ -130,7 +146,7 @@ def run_cases(nodes, is_large):
     for node in nodes:
         node.wait_for_friends()
 
-    for source, destination in (arm64, armv7), (armv7, arm64), (armv7, x86_64):
+    for source, destination in (arm64, armv7), (armv7, arm64), (armv7, x86_64), (x86_64, armv7):
         path = source.home / f"для {destination.name}.bin"
         path.write_bytes(os.urandom(SMALL_FILE_SIZE))
         check_fetch(source, destination, path, source.share_file(path))
@@ -161,6 +177,7 @@ def main():
     parser.add_argument("static_paths", nargs="+")
     arguments = parser.parse_args()
     native_program = [arguments.native_path]
+    register_emulators()
     programs = {}
     for path in arguments.static_paths:
         check_static(path)

@@ -99,7 +99,8 @@ def double_click(expected_state, program=ROOT / "vesna.exe"):
 
 def write_recordings(directory, names):
     directory.mkdir()
-    contents = {name: os.urandom(400_000) for name in names}
+    # A download requests chunks ahead, by other code, only once a file has several megabytes.
+    contents = {name: os.urandom(20_000_000 if name == names[0] else 400_000) for name in names}
     for name, content in contents.items():
         (directory / name).write_bytes(content)
     return contents

@@ -5,7 +5,9 @@ use std::ops::Range;
 /// A set of the chunks of one file, as a bitmap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkSet {
-    words: Vec<u64>,
+    /// A word has 32 bits because LLVM 22 miscompiles, for 32-bit ARM, a 64-bit shift by an amount
+    /// that it knows to be 0 or 32.
+    words: Vec<u32>,
     chunk_count: u32,
     member_count: u32,
 }
@@ -13,14 +15,14 @@ pub struct ChunkSet {
 impl ChunkSet {
     /// Creates an empty set over the indexes `0..chunk_count`.
     pub fn new(chunk_count: u32) -> Self {
-        Self { words: vec![0; chunk_count.div_ceil(64) as usize], chunk_count, member_count: 0 }
+        Self { words: vec![0; chunk_count.div_ceil(32) as usize], chunk_count, member_count: 0 }
     }
 
     /// Adds `index`, and returns whether it was absent.
     pub fn insert(&mut self, index: u32) -> bool {
         assert!(index < self.chunk_count, "chunk index {index} is out of range");
         let was_absent = !self.contains(index);
-        self.words[index as usize / 64] |= 1 << (index % 64);
+        self.words[index as usize / 32] |= 1 << (index % 32);
         self.member_count += u32::from(was_absent);
         was_absent
     }
@@ -28,14 +30,14 @@ impl ChunkSet {
     /// Removes `index`, if present.
     pub fn remove(&mut self, index: u32) {
         if self.contains(index) {
-            self.words[index as usize / 64] &= !(1 << (index % 64));
+            self.words[index as usize / 32] &= !(1 << (index % 32));
             self.member_count -= 1;
         }
     }
 
     /// Returns whether `index` is in the set.
     pub fn contains(&self, index: u32) -> bool {
-        self.words.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+        self.words.get(index as usize / 32).is_some_and(|word| word >> (index % 32) & 1 == 1)
     }
 
     /// Returns the number of chunks in the set.
@@ -55,10 +57,10 @@ impl ChunkSet {
 
     /// Returns the first run of absent indexes at or after `start`, cut to `max_len`.
     pub fn find_absent_run(&self, start: u32, max_len: u32) -> Option<Range<u32>> {
-        let first_word = start as usize / 64;
+        let first_word = start as usize / 32;
         let open_word =
-            first_word + self.words.get(first_word..)?.iter().position(|&word| word != u64::MAX)?;
-        let first = (start.max(open_word as u32 * 64)..self.chunk_count)
+            first_word + self.words.get(first_word..)?.iter().position(|&word| word != u32::MAX)?;
+        let first = (start.max(open_word as u32 * 32)..self.chunk_count)
             .find(|&index| !self.contains(index))?;
         let limit = first.saturating_add(max_len).min(self.chunk_count);
         Some(first..(first..limit).find(|&index| self.contains(index)).unwrap_or(limit))
