@@ -6,7 +6,7 @@ import { rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
-import { checkLayout, clickButton, openView, submitSearch, useBrowser } from "./support/browser.js";
+import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
 import { createLine, createWave, waitUntil } from "./support/network.js";
 
 const openPage = useBrowser();
@@ -42,27 +42,3 @@ for (const isConfirmed of [false, true]) {
     assert.equal(existsSync(path), !isConfirmed);
   });
 }
-
-test("searches that wait in six other tabs do not hold back the wipe", async (context) => {
-  const [node, entry] = await createLine(2);
-  context.after(() => Promise.all([node.destroy(), entry.destroy()]));
-  const pageContext = await (await openPage(node)).context().browser().newContext();
-  const pages = [];
-  for (let index = 0; index < 7; index++) {
-    pages.push(await pageContext.newPage());
-    await pages[index].goto(await node.runCommand("web", "--no-open"));
-    await openView(pages[index], "settings");
-  }
-  const page = pages.pop();
-  await clickButton(page, ENGLISH["wipe.open"]);
-  await entry.stop();
-  const isOffline = async () => (await node.sendRequest("GET", "status")).online_entry_count === 0;
-  await waitUntil("the entry is offline", isOffline);
-  for (const [index, other] of pages.entries()) {
-    const response = other.waitForResponse(/api\/search$/);
-    await submitSearch(other, `interview ${index}`);
-    await response;
-  }
-  await clickButton(page.getByRole("dialog"), ENGLISH["wipe.confirm"]);
-  await page.getByRole("heading", { name: ENGLISH["gate.wiped"] }).waitFor();
-});

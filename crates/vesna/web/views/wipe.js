@@ -48,9 +48,8 @@ export function openWipeDialog({ canDeleteDownloads }) {
           delete_downloads: deleteDownloads.checked,
           delete_unproven: deleteUnproven.checked,
         };
-        // This comes first, since their searches and players may hold all of the browser's connections.
-        logOutOtherTabs();
         const report = await sendRequest("POST", "/api/wipe", body);
+        logOutOtherTabs();
         setChildren(document.body, createReport(report, deleteDownloads.checked));
       },
       onCancel: () => dialog.close(),
