@@ -514,6 +514,25 @@ def test_invite_has_a_new_interface_only_once_it_carries_a_link(network: Network
     assert vpn_address in list_invite_addresses(anna, "gleb")
 
 
+def test_invite_after_a_start_without_the_vpn_omits_the_hidden_interface(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    # `eth0` is the VPN. No packet passes `eth1`, as under a kill switch.
+    anna.configure(
+        "tuntap add eth1 mode tun",
+        "link set eth1 up",
+        "address add 192.0.2.77/24 dev eth1",
+        "address add 10.1.0.2/24 dev eth1",
+    )
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    wait_until(lambda: anna.has_stored_text("eth0"), "the interface is stored")
+    anna.stop()
+    anna.configure("route replace default dev eth1")
+    anna.start()
+    assert list_invite_addresses(anna, "boris") == [f"10.1.0.2:{PORT}"]
+
+
 def test_short_link_through_a_vpn_keeps_the_hidden_interface_out(network: Network) -> None:
     anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
     # `eth0` is the VPN. No packet passes `eth1`, as under a kill switch.

@@ -46,6 +46,7 @@ pub(crate) struct Friends {
     usual_query_rate: UsualQueryRate,
     pub(crate) discovery: Discovery,
     node_proxy: Option<Proxy>,
+    proved_interfaces: Option<Vec<String>>,
     /// The time up to which the running means are updated, and when they were last saved.
     sampled_at: Instant,
     presence_saved_at: Instant,
@@ -159,6 +160,7 @@ impl Friends {
             usual_query_rate: stored.usual_query_rate,
             discovery: Discovery::new(stored.discovery_networks),
             node_proxy: stored.node_proxy,
+            proved_interfaces: stored.proved_interfaces,
             sampled_at: now,
             presence_saved_at: now,
             is_over_quota: false,
@@ -186,6 +188,7 @@ impl Friends {
             usual_query_rate: self.usual_query_rate,
             discovery_networks: self.discovery.networks.clone(),
             node_proxy: self.node_proxy.clone(),
+            proved_interfaces: self.proved_interfaces.clone(),
         }
     }
 
@@ -211,6 +214,7 @@ impl Friends {
     /// entries among them. The record of an expired invite stays, to tell the user why.
     pub(crate) fn sync_links(&mut self, context: &mut Context) {
         self.sample_presence(context);
+        self.sync_proved_interfaces(context);
         context.links.set_wall_clock(context.now, SystemTime::now());
         if self.expire_invites(context) | self.drop_redundant_records(context) {
             Self::save_now(context);
@@ -231,6 +235,18 @@ impl Friends {
             }
         }
         self.apply_entries(context);
+    }
+
+    /// Gives a new link layer the stored interfaces, and stores those that its links have proved since.
+    fn sync_proved_interfaces(&mut self, context: &mut Context) {
+        match (context.links.get_proved_interfaces(), &self.proved_interfaces) {
+            (None, Some(stored)) => context.links.set_proved_interfaces(stored.clone()),
+            (Some(current), stored) if Some(current) != stored.as_deref() => {
+                self.proved_interfaces = Some(current.to_vec());
+                Self::save_now(context);
+            }
+            _ => {}
+        }
     }
 
     /// Starts a write of the list that nothing waits for.

@@ -50,6 +50,8 @@ pub struct Links {
     interface_addresses: Option<Vec<InterfaceAddress>>,
     /// The interfaces that last carried a link to the internet, or those from before the first link.
     confirmed_interface_names: Vec<String>,
+    /// Whether a link has confirmed them, in this run or in an earlier one.
+    are_interfaces_proved: bool,
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
     paused_links: Vec<LinkId>,
@@ -98,6 +100,7 @@ impl Links {
             local_addresses: Vec::new(),
             interface_addresses: None,
             confirmed_interface_names: Vec::new(),
+            are_interfaces_proved: false,
             mapped_address: None,
             trusted_links: Vec::new(),
             paused_links: Vec::new(),

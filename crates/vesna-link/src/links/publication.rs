@@ -26,6 +26,18 @@ impl Links {
         self.update_confirmed_interfaces(false);
     }
 
+    /// Returns the interfaces that last carried a link to the internet, for the next run.
+    pub fn get_proved_interfaces(&self) -> Option<&[String]> {
+        self.are_interfaces_proved.then_some(&self.confirmed_interface_names)
+    }
+
+    /// Takes an earlier run's [`Self::get_proved_interfaces`]. A VPN may not be up yet after a boot,
+    /// and the interface that it hides must not count as one from before the first link.
+    pub fn set_proved_interfaces(&mut self, names: Vec<String>) {
+        self.confirmed_interface_names = names;
+        self.are_interfaces_proved = true;
+    }
+
     pub(super) fn confirm_interfaces(&mut self) {
         let has_link = self.peers.iter().any(|peer| peer.connection.is_some());
         self.update_confirmed_interfaces(has_link || self.context.stats.down_count > 0);
@@ -33,6 +45,7 @@ impl Links {
 
     /// Updates `confirmed_interface_names`, unless no interface qualifies now.
     fn update_confirmed_interfaces(&mut self, has_had_link: bool) {
+        let has_had_link = has_had_link || self.are_interfaces_proved;
         let has_remote_link = |own: &InterfaceAddress| {
             self.iter_direct_connections().any(|connection| {
                 let observed_ip = connection.observed_address.map(|address| address.ip());
@@ -45,6 +58,7 @@ impl Links {
         let names = Vec::from_iter(confirmed.map(|own| own.interface_name.clone()));
         if !names.is_empty() {
             self.confirmed_interface_names = names;
+            self.are_interfaces_proved = has_had_link;
         }
     }
 

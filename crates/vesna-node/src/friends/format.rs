@@ -20,6 +20,10 @@ pub(crate) struct StoredFriends {
     /// The `proxy` setting, with the credentials that the configuration file must not hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) node_proxy: Option<Proxy>,
+    /// The interfaces that last carried a link to the internet. An invite has no public address of
+    /// another one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) proved_interfaces: Option<Vec<String>>,
 }
 
 /// What is stored about one link.
