@@ -41,7 +41,7 @@ test("the mirror needs a quota and consent, and turning it off needs confirmatio
     page.getByRole("checkbox", { name: "Share what I download", checked });
   await findShareCheckbox(true).waitFor();
   await clickButton(page, "Turn off");
-  assert.match(await page.getByRole("dialog").innerText(), /Your own files stay/);
+  assert.match(await page.getByRole("dialog").innerText(), /“Share what I download” is turned off too. Your own files stay/);
   await clickButton(page.getByRole("dialog"), "Turn off");
   await page.getByText("The mirror is off.").waitFor();
   await findShareCheckbox(false).waitFor();
@@ -119,4 +119,24 @@ test("a new catalog and its quota are one request", async () => {
   await page.getByRole("dialog").waitFor({ state: "detached" });
   assert.equal((await node.sendRequest("GET", "mirror")).quota_bytes, 5e8);
   assert.deepEqual(writes, ["/api/mirror/follow"]);
+});
+
+test("a mirror that waits for its catalog is shown as starting, and so is its failure", async () => {
+  await node.runCommand("mirror", "quota", "0");
+  const { promise: lookup, resolve: endLookup } = Promise.withResolvers();
+  const holdRequest = (route) => lookup.then(() => route.continue());
+  const prepare = (page) => page.route("**/api/mirror/follow", holdRequest);
+  const page = await openPage(node, { prepare });
+  await openView(page, "settings");
+  await clickButton(page, "Set up a mirror");
+  await page.getByLabel("Disk space, GB").fill("1");
+  await page.getByLabel("Link of the catalog").fill("no link");
+  await clickButton(page, "I agree");
+  await page.getByRole("dialog").getByText("looking for the catalog").waitFor();
+  await page.keyboard.press("Escape");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await page.getByText("looking for the catalog").waitFor();
+  endLookup();
+  await page.locator(".toast").getByText(/link/).first().waitFor();
+  await page.getByText("The mirror is off.").waitFor();
 });

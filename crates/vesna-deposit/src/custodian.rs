@@ -18,11 +18,12 @@ use vesna_proto::{LinkId, Time};
 
 pub use self::account::{Account, HeldRow};
 use self::inventory::Inventory;
-pub use self::storage::CustodianStorage;
+pub use self::storage::{CustodianStorage, IncomingFile, OpenCopy};
 use crate::DepositId;
 use crate::message::{
     Exchange, Purpose, Refusal, Report, Request, Response, ToCustodian, ToDepositor,
 };
+use crate::schedule::ClockReading;
 
 /// How often the wall clock is compared with the release times, and the copies are checked.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -230,7 +231,7 @@ impl Custodian {
 
     pub(crate) fn handle_message(
         &mut self,
-        unix_s: u64,
+        reading: ClockReading,
         storage: &mut impl CustodianStorage,
         link: LinkId,
         message: ToCustodian,
@@ -259,7 +260,7 @@ impl Custodian {
                 None => return self.outbox.push_back((link, ToDepositor::Continue)),
             },
         };
-        let result = request.and_then(|request| self.run_request(unix_s, storage, link, request));
+        let result = request.and_then(|request| self.run_request(reading, storage, link, request));
         if let Some(connection) = self.connections.get_mut(&link) {
             let part = connection.exchange.send_value(&result.unwrap_or_else(Response::Refused));
             self.outbox.push_back((link, ToDepositor::Response(part)));
@@ -273,8 +274,7 @@ impl Custodian {
     pub(crate) fn handle_timeout(
         &mut self,
         now: Time,
-        unix_s: u64,
-        network_unix_s: u64,
+        reading: ClockReading,
         storage: &mut impl CustodianStorage,
     ) {
         if now < self.check_at {
@@ -292,17 +292,20 @@ impl Custodian {
         let is_online = !self.connections.is_empty();
         if is_online && self.has_come_online {
             self.has_come_online = false;
-            let is_overdue = self
-                .inventories
-                .values()
-                .any(|it| it.is_batch_due(unix_s) || it.iter_due_keys(unix_s).next().is_some());
+            // The friends' clocks may not have arrived yet.
+            let unix_s = reading.own_unix_s;
+            let network_unix_s = reading.network_unix_s.max(Some(unix_s));
+            let latest = ClockReading { network_unix_s, ..reading };
+            let is_overdue = (self.inventories.values())
+                .any(|it| it.is_batch_due(latest) || it.iter_due_keys(unix_s).next().is_some());
             self.release_at = if is_overdue { now + WITHDRAWAL_WINDOW } else { now };
         }
         let may_release = is_online && self.release_at <= now;
         let mut changed_ids = Vec::new();
         for (&id, inventory) in &mut self.inventories {
             let have_copies_changed = inventory.refresh_copies(storage);
-            let has_released = inventory.run_schedule(storage, unix_s, network_unix_s, may_release);
+            inventory.retry_writes(storage);
+            let has_released = inventory.run_schedule(storage, reading, may_release);
             if have_copies_changed || has_released {
                 changed_ids.push(id);
             }
@@ -316,7 +319,7 @@ impl Custodian {
 
     fn run_request(
         &mut self,
-        unix_s: u64,
+        reading: ClockReading,
         storage: &mut impl CustodianStorage,
         link: LinkId,
         request: Request,
@@ -341,7 +344,7 @@ impl Custodian {
             Request::Update(update) if update.base != inventory.get_version() => {
                 return Ok(Response::Conflict);
             }
-            Request::Update(update) => inventory.apply_update(storage, unix_s, update)?,
+            Request::Update(update) => inventory.apply_update(storage, reading, update)?,
             Request::Start(keys) => {
                 let limit_bytes = self.mirror_quota_bytes.saturating_sub(others_bytes);
                 return inventory.start_files(storage, &keys, limit_bytes).map(Response::Started);

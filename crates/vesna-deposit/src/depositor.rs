@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, LinkId, Time};
 
 pub use self::commands::ChoiceError;
-pub use self::file_view::{DepositedFile, FileState};
+pub use self::file_view::{DepositedFile, FileState, WaitingEdition};
 pub(crate) use self::library::build_entry;
 use self::recovery::Recovery;
 pub use self::recovery::{AbsentCollection, RecoveryError};

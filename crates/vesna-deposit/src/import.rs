@@ -149,6 +149,7 @@ fn build_record(keys: &ManifestKeys, file: ImportedFile, order: u64) -> Record {
     }
     let was_stored = file.state != FileState::Queued;
     Record {
+        is_newer_than_restore: false,
         was_disclosed: was_stored || was_released,
         was_stored,
         was_released,

@@ -23,11 +23,13 @@ pub use vesna_proto::FileKind;
 use vesna_proto::deposit_channel::{Input, InputKind, Output};
 use vesna_proto::{LinkId, Time, WallClock};
 
-pub use self::custodian::{Account, Custodian, CustodianStorage, DepositSummary, HeldRow};
+pub use self::custodian::{
+    Account, Custodian, CustodianStorage, DepositSummary, HeldRow, IncomingFile, OpenCopy,
+};
 pub use self::depositor::{
     AbsentCollection, ChoiceError, DepositProgress, DepositedFile, Depositor, DepositorHeader,
     DepositorStorage, FileState, FileTotals, FormerState, LibraryFile, LibraryState, Record,
-    RecoveryError, ReleaseTime, SessionState,
+    RecoveryError, ReleaseTime, SessionState, WaitingEdition,
 };
 pub use self::import::{
     ImportedCopy, ImportedDeposit, ImportedFile, ImportedRole, import_account, import_depositor,
@@ -36,6 +38,7 @@ pub use self::key::{CustodianLink, DepositId, DepositKey, ManifestSecret};
 pub use self::manifest::RowKey;
 pub use self::message::Refusal;
 use self::message::{Message, Unreadable};
+use self::schedule::ClockReading;
 pub use self::schedule::Schedule;
 
 /// Both sides of the deposit protocol at one node.
@@ -63,7 +66,7 @@ impl Deposits {
     }
 
     /// Sets the wall clock and that of the online friends, in seconds since 1970. Only the custodian
-    /// reads them. It releases a file with a time of its own when both have reached that.
+    /// reads them. It releases a batch or a file when both have reached its time.
     pub fn set_wall_clock(&mut self, now: Time, unix_s: u64, network_unix_s: Option<u64>) {
         self.clock = WallClock::new(now, unix_s);
         self.network_clock = network_unix_s.map(|unix_s| WallClock::new(now, unix_s));
@@ -94,7 +97,7 @@ impl Deposits {
             InputKind::Entry { is_entry } => self.depositor.set_entry(link, is_entry),
             InputKind::Message { bytes, spare_rate } => match Message::decode(&bytes) {
                 Ok(Message::ToCustodian(message)) => {
-                    self.custodian.handle_message(self.clock.read(now), storage, link, message);
+                    self.custodian.handle_message(self.read_clocks(now), storage, link, message);
                 }
                 Ok(Message::ToDepositor(message)) => {
                     self.depositor.handle_message(now, storage, link, message, spare_rate);
@@ -130,8 +133,7 @@ impl Deposits {
     where
         S: CustodianStorage + DepositorStorage,
     {
-        let network_unix_s = self.network_clock.map_or(0, |clock| clock.read(now));
-        self.custodian.handle_timeout(now, self.clock.read(now), network_unix_s, storage);
+        self.custodian.handle_timeout(now, self.read_clocks(now), storage);
         self.depositor.handle_timeout(now, storage);
     }
 
@@ -139,5 +141,12 @@ impl Deposits {
     /// after the latter has returned `None`.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.custodian.poll_timeout().into_iter().chain(self.depositor.poll_timeout()).min()
+    }
+
+    fn read_clocks(&self, now: Time) -> ClockReading {
+        ClockReading {
+            own_unix_s: self.clock.read(now),
+            network_unix_s: self.network_clock.map(|clock| clock.read(now)),
+        }
     }
 }

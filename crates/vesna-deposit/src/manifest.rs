@@ -290,6 +290,19 @@ impl ManifestEntry {
         self.kind != FileKind::Recording
     }
 
+    pub(crate) fn is_edition(&self) -> bool {
+        matches!(self.kind, FileKind::Collection | FileKind::Catalog)
+    }
+
+    pub(crate) fn is_redirect(&self) -> bool {
+        self.kind == FileKind::Statement && self.file.name.ends_with(".vesna-redirect")
+    }
+
+    /// Returns whether this list keeps a stable link online after a withdrawal.
+    pub(crate) fn is_replacement(&self) -> bool {
+        self.is_list() && self.timing == Timing::Replacement
+    }
+
     /// Returns whether the description is within the limits of a hit's source.
     pub(crate) fn is_valid(&self) -> bool {
         self.file.size <= MAX_FILE_SIZE

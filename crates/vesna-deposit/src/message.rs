@@ -95,7 +95,7 @@ pub(crate) enum Request {
         after: Option<RowKey>,
     },
     Update(Update),
-    /// Starts or resumes the copies of entries, and discards the other partial ones.
+    /// Starts or resumes the copies of entries, and discards the partial ones that are hidden or do not fit.
     Start(Vec<RowKey>),
     /// Completes started copies.
     Commit(Vec<RowKey>),

@@ -12,6 +12,9 @@ const WEEKLY_OFFSET_S: u64 = 4 * DAY_S;
 /// The number of release times that a [`ReleaseClock`] remembers.
 const USED_TIME_COUNT: usize = 32;
 
+/// The greatest difference of two clocks that are taken for readings of one time, in seconds.
+const MAX_SKEW_S: u64 = DAY_S / 2;
+
 /// A fixed time and a constant number. Neither follows the hours in which the depositor is online.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +42,12 @@ impl Schedule {
         unix_s + period_s - (unix_s + period_s - offset_s) % period_s
     }
 
+    /// Returns the time of the release after `unix_s` that has the recording at `index` of the queue.
+    pub(crate) fn get_release_time(self, unix_s: u64, index: usize) -> u64 {
+        let batch_index = index as u64 / u64::from(self.max_file_count.max(1));
+        self.get_next_time(unix_s) + batch_index * self.get_period_s()
+    }
+
     /// Returns the time between two releases, in seconds.
     fn get_period_s(self) -> u64 {
         if self.daily_minute_utc.is_some() { DAY_S } else { 7 * DAY_S }
@@ -51,35 +60,79 @@ impl Default for Schedule {
     }
 }
 
-/// Decides when the wall clock makes a batch due.
+/// A custodian's wall clock and that of its online friends, in seconds since 1970.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockReading {
+    pub(crate) own_unix_s: u64,
+    /// `None` while no friend is online.
+    pub(crate) network_unix_s: Option<u64>,
+}
+
+impl ClockReading {
+    /// Returns the time that both clocks have reached.
+    pub(crate) fn get_confirmed_time(self) -> u64 {
+        self.own_unix_s.min(self.network_unix_s.unwrap_or(0))
+    }
+
+    /// Returns the periods of the own clock and of the friends'. Clocks that nearly agree both count
+    /// as the slower one, or else a release between their two crossings would skip a batch.
+    fn get_periods(self, schedule: Schedule) -> Option<[u64; 2]> {
+        let times = [self.own_unix_s, self.network_unix_s?];
+        let is_skew = times[0].abs_diff(times[1]) <= MAX_SKEW_S;
+        let times = if is_skew { [self.get_confirmed_time(); 2] } else { times };
+        Some(times.map(|unix_s| schedule.get_next_time(unix_s)))
+    }
+}
+
+/// Decides when the clocks make a batch due.
 ///
-/// One batch is due when the clock moves forward across one or more release times, unless the last
-/// of them has had its batch. A jump ahead thus releases one batch, and its correction none.
-/// A period is named by the release time at its end.
+/// One batch is due when the own clock and the friends' have both moved forward across a release
+/// time, unless the own clock's last one has had its batch. So neither a jump of one clock nor its
+/// correction releases anything. A period is named by the release time at its end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ReleaseClock {
-    /// The period of the last reading, if there was one under the current schedule.
+    /// The own clock's period at the last batch or since, unless the current schedule has had no reading.
     period: Option<u64>,
+    /// The same for the friends' clock. Release 0.3.0 stored none.
+    #[serde(default)]
+    network_period: Option<u64>,
     /// The last periods that have had their batch, the oldest first.
     used_periods: VecDeque<u64>,
 }
 
 impl ReleaseClock {
-    pub(crate) fn is_batch_due(&self, schedule: Schedule, unix_s: u64) -> bool {
-        let period = schedule.get_next_time(unix_s);
-        self.period.is_some_and(|last_period| last_period < period)
-            && !self.used_periods.contains(&period)
+    pub(crate) fn is_batch_due(&self, schedule: Schedule, reading: ClockReading) -> bool {
+        reading
+            .get_periods(schedule)
+            .is_some_and(|periods| self.compare_periods(periods) == [true; 2])
     }
 
-    /// Records the reading `unix_s`, after which no batch is due.
-    pub(crate) fn record_reading(&mut self, schedule: Schedule, unix_s: u64) {
-        let period = schedule.get_next_time(unix_s);
-        if self.period.is_none() || self.is_batch_due(schedule, unix_s) {
+    /// Records `reading`, after which no batch is due. A clock that has crossed a release time
+    /// alone stays due, until the other has crossed one too.
+    pub(crate) fn record_reading(&mut self, schedule: Schedule, reading: ClockReading) {
+        let Some([period, network_period]) = reading.get_periods(schedule) else { return };
+        let [is_own_due, is_network_due] = self.compare_periods([period, network_period]);
+        let has_batch = self.period.is_none() || (is_own_due && is_network_due);
+        if has_batch {
             self.used_periods.push_back(period);
         }
         if self.used_periods.len() > USED_TIME_COUNT {
             self.used_periods.pop_front();
         }
-        self.period = Some(period);
+        self.network_period = self.network_period.or(self.period);
+        if has_batch || !is_network_due {
+            self.network_period = Some(network_period);
+        }
+        if has_batch || !is_own_due {
+            self.period = Some(period);
+        }
+    }
+
+    /// Returns for each clock whether it has crossed a release time.
+    fn compare_periods(&self, [period, network_period]: [u64; 2]) -> [bool; 2] {
+        [
+            self.period.is_some_and(|last| last < period) && !self.used_periods.contains(&period),
+            self.network_period.or(self.period).is_some_and(|last| last < network_period),
+        ]
     }
 }

@@ -273,7 +273,21 @@ impl CopyStore {
     /// Offers the complete copy of `hash` as `file`, or stops offering it. It changes only memory.
     pub(crate) fn set_offer(&self, hash: &ContentHash, offer: Option<(&FileInfo, u64)>) {
         let Some((file, directory_tag)) = offer else { return self.index.write().hide(hash) };
-        let terms = extract_file_terms(file);
+        self.offer_copy(hash, file, directory_tag, extract_file_terms(file));
+    }
+
+    /// Like [`Self::set_offer`], but only a locator finds the copy.
+    pub(crate) fn offer_without_terms(&self, file: &FileInfo, directory_tag: u64) {
+        self.offer_copy(&file.hash, file, directory_tag, Vec::new());
+    }
+
+    fn offer_copy(
+        &self,
+        hash: &ContentHash,
+        file: &FileInfo,
+        directory_tag: u64,
+        terms: Vec<Term>,
+    ) {
         let mut index = self.index.write();
         let copy = index.find_complete_file(hash).zip(index.get_description(hash));
         if let Some(((id, size), old)) = copy {

@@ -13,6 +13,7 @@ mod lists;
 mod location;
 mod look_up;
 mod recovery;
+mod served_editions;
 mod sources;
 pub mod tables;
 mod verification;
@@ -22,7 +23,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use vesna_deposit::{Custodian, Depositor, Deposits, ManifestSecret};
+use vesna_deposit::{Custodian, DepositId, Depositor, Deposits, ManifestSecret};
 
 use self::adoption::Adoption;
 pub use self::backup::DepositBackup;
@@ -33,6 +34,7 @@ pub use self::copies::get_deposit_path;
 use self::feed::Feed;
 use self::lists::Lists;
 pub use self::location::Location;
+use self::served_editions::ServedEditions;
 pub(crate) use self::sources::Sources;
 use crate::event::EventQueue;
 use crate::library::CommandListener;
@@ -43,6 +45,7 @@ pub struct DepositStore {
     directory: DataDirectory,
     sources: Arc<Sources>,
     directory_versions: DirectoryVersions,
+    served_editions: BTreeMap<DepositId, ServedEditions>,
     commands: Arc<CommandLog>,
     lists: Lists,
     feed: Feed,
@@ -80,6 +83,7 @@ impl DepositStore {
 
         let store = Self {
             directory_versions: DirectoryVersions::new(),
+            served_editions: BTreeMap::new(),
             lists: Lists::load(&directory)?,
             feed: Feed::load(&directory)?,
             adoption: Adoption::default(),

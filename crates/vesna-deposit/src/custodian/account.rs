@@ -1,6 +1,7 @@
 //! What a custodian stores about a deposit: its account, and a row for each file.
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
 
 use crate::Schedule;
 use crate::manifest::{Body, Epoch, ManifestEntry, Phase, Row, RowKey, Tag, TaggedHead};
@@ -49,6 +50,10 @@ impl Account {
         self.head.is_some()
     }
 
+    pub(super) fn get_generation(&self) -> u64 {
+        self.head.map_or(0, |tagged| tagged.head.generation)
+    }
+
     pub(super) fn is_closed(&self) -> bool {
         self.head.is_some_and(|tagged| tagged.head.settings.phase == Phase::Closed)
     }
@@ -61,6 +66,9 @@ pub struct HeldRow {
     /// `None` if the custodian has written the row, for a copy that no manifest lists.
     pub(crate) tag: Option<Tag>,
     pub(crate) is_released: bool,
+    /// The copy that this tombstone deletes, until the disk that was absent has returned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) undeleted_hash: Option<ContentHash>,
 }
 
 impl HeldRow {
@@ -77,6 +85,7 @@ impl HeldRow {
             row: Row { key, epoch: Epoch::default(), revision: 0, body, was_disclosed: false },
             tag: None,
             is_released,
+            undeleted_hash: None,
         }
     }
 }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use vesna_proto::mirror::CopyState;
-use vesna_proto::{ChunkSet, ContentHash, FileInfo, FileKind};
+use vesna_proto::{ChunkSet, ContentHash, FileKind};
 
 use super::DepositSummary;
 use super::account::{Account, HeldRow};
 use crate::encoding::encode_value;
 use crate::manifest::{CopyStatus, Digest, ManifestEntry, Row, RowKey, Timing, Visibility};
 use crate::message::Version;
-use crate::{CustodianStorage, DepositId};
+use crate::{CustodianStorage, DepositId, IncomingFile, OpenCopy};
 
 /// The most status changes of one report. The depositor lists the deposit to get any others.
 const MAX_REPORTED_CHANGE_COUNT: usize = 50_000;
@@ -20,7 +20,7 @@ const MAX_REPORTED_CHANGE_COUNT: usize = 50_000;
 pub(super) struct Slot {
     pub(super) held: HeldRow,
     pub(super) is_stored: bool,
-    /// Whether an update that hides the row could not be saved.
+    /// Whether an update that hides the row could not be saved, or is missing from an older state.
     pub(super) is_suspended: bool,
 }
 
@@ -38,8 +38,7 @@ impl Slot {
 
 /// A copy that has been started.
 pub(super) struct PartialCopy {
-    pub(super) hash: ContentHash,
-    pub(super) size: u64,
+    pub(super) file: IncomingFile,
     pub(super) chunks: ChunkSet,
 }
 
@@ -66,6 +65,10 @@ pub(super) struct Inventory {
     pub(super) unreported: BTreeSet<RowKey>,
     /// The rows that were suspended since the depositor last ended a suspension.
     pub(super) suspended_keys: BTreeSet<RowKey>,
+    /// The rows that an unsaved update hides, and whose copies do not say so yet.
+    pub(super) unmarked_keys: BTreeSet<RowKey>,
+    /// The greatest generation that a copy is known to be marked with.
+    pub(super) max_hidden_generation: u64,
     /// Whether the copies are open.
     pub(super) has_disk: bool,
     has_write_failed: bool,
@@ -91,6 +94,8 @@ impl Inventory {
             used_bytes: 0,
             manifest_bytes: 0,
             suspended_keys: BTreeSet::new(),
+            unmarked_keys: BTreeSet::new(),
+            max_hidden_generation: 0,
             has_disk: false,
             has_write_failed: false,
             partial_copies: BTreeMap::new(),
@@ -127,7 +132,7 @@ impl Inventory {
     /// Returns the footprint of the complete and the partial copies.
     pub(super) fn sum_reserved_bytes(&self) -> u64 {
         let partial_copies = self.partial_copies.values();
-        self.used_bytes + partial_copies.map(|copy| compute_footprint(copy.size)).sum::<u64>()
+        self.used_bytes + partial_copies.map(|copy| compute_footprint(copy.file.size)).sum::<u64>()
     }
 
     pub(super) fn may_have_copies(&mut self, storage: &mut impl CustodianStorage) -> bool {
@@ -152,8 +157,63 @@ impl Inventory {
         if !had_disk && !self.has_disk {
             return false;
         }
-        self.replace_copies(storage, result.unwrap_or_default());
+        let mut copies = result.unwrap_or_default();
+        if self.has_disk {
+            self.finish_deletions(storage, &mut copies);
+        }
+        self.replace_copies(storage, copies);
         true
+    }
+
+    /// Repeats the writes that have failed, so that the deposit recovers without its depositor.
+    pub(super) fn retry_writes(&mut self, storage: &mut impl CustodianStorage) {
+        self.mark_hidden_copies(storage);
+        if self.has_write_failed {
+            // After a failure, the next check tries again.
+            self.commit_changes(storage, self.account.clone(), Vec::new()).ok();
+        }
+    }
+
+    /// Marks the copies of `unmarked_keys` as hidden by the next update. Until the state has that
+    /// update, every opening suspends them, so neither a failed write nor an older database serves them.
+    pub(super) fn mark_hidden_copies(&mut self, storage: &mut impl CustodianStorage) {
+        let generation = self.account.get_generation().saturating_add(1);
+        let hashes = self.list_stored_hashes(&self.unmarked_keys);
+        if !hashes.is_empty() {
+            self.max_hidden_generation = self.max_hidden_generation.max(generation);
+            if storage.mark_copies(self.id, &hashes, generation).is_ok() {
+                self.unmarked_keys.clear();
+            }
+        }
+    }
+
+    pub(super) fn list_stored_hashes(&self, keys: &BTreeSet<RowKey>) -> Vec<ContentHash> {
+        let slots = keys.iter().filter_map(|key| self.slots.get(key)).filter(|slot| slot.is_stored);
+        slots.filter_map(|slot| Some(slot.held.row.entry()?.file.hash)).collect()
+    }
+
+    /// Deletes from `copies` and from the disk those whose tombstones arrived while it was absent.
+    fn finish_deletions(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        copies: &mut Vec<OpenCopy>,
+    ) {
+        let mut hashes = BTreeSet::new();
+        let mut changes = Vec::new();
+        for (&key, slot) in &self.slots {
+            if let Some(hash) = slot.held.undeleted_hash {
+                hashes.insert(hash);
+                let held = HeldRow { undeleted_hash: None, ..slot.held.clone() };
+                changes.push((key, Some(Slot { held, ..slot.clone() })));
+            }
+        }
+        // After a failure, the next opening tries again.
+        if !hashes.is_empty()
+            && storage.delete_files(self.id, &Vec::from_iter(hashes.clone())).is_ok()
+        {
+            copies.retain(|copy| !hashes.contains(&copy.file.hash));
+            self.commit_changes(storage, self.account.clone(), changes).ok();
+        }
     }
 
     /// Stops serving, until the next [`Self::refresh_copies`].
@@ -198,10 +258,11 @@ impl Inventory {
     }
 
     /// Records that exactly `copies` are stored. One without an entry gets a hidden, unlisted row.
-    fn replace_copies(&mut self, storage: &mut impl CustodianStorage, copies: Vec<FileInfo>) {
+    fn replace_copies(&mut self, storage: &mut impl CustodianStorage, copies: Vec<OpenCopy>) {
         self.partial_copies.clear();
         let mut stored_keys = BTreeSet::new();
-        for file in copies {
+        let mut hidden_keys = BTreeSet::new();
+        for OpenCopy { file, hidden_generation } in copies {
             let hash = file.hash;
             if !self.keys_by_hash.contains_key(&hash) {
                 let kind = FileKind::from_name(&file.name);
@@ -212,13 +273,21 @@ impl Inventory {
                 self.load_row(HeldRow::from_unlisted_entry(entry, false));
             }
             stored_keys.insert(self.keys_by_hash[&hash]);
+            self.max_hidden_generation = self.max_hidden_generation.max(hidden_generation);
+            if hidden_generation > self.account.get_generation() {
+                hidden_keys.insert(self.keys_by_hash[&hash]);
+            }
         }
         // The first opening after a start changes every status, but none that the depositor knows.
         let is_first_opening = self.stored_count == 0;
         let unreported = is_first_opening.then(|| self.unreported.clone());
         for key in Vec::from_iter(self.keys_by_hash.values().copied()) {
-            self.modify_slot(storage, key, |slot| slot.is_stored = stored_keys.contains(&key));
+            self.modify_slot(storage, key, |slot| {
+                slot.is_stored = stored_keys.contains(&key);
+                slot.is_suspended |= hidden_keys.contains(&key);
+            });
         }
+        self.suspended_keys.extend(hidden_keys);
         if let Some(unreported) = unreported {
             self.unreported = unreported;
         }

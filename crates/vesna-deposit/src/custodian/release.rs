@@ -8,13 +8,14 @@ use super::account::Account;
 use super::inventory::Inventory;
 use crate::CustodianStorage;
 use crate::manifest::{ManifestEntry, RowKey, Timing};
+use crate::schedule::ClockReading;
 
 /// The most keys of [`Account::recent_releases`].
 const MAX_RECENT_RELEASE_COUNT: usize = 256;
 
 impl Inventory {
-    pub(super) fn is_batch_due(&self, unix_s: u64) -> bool {
-        self.account.clock.is_batch_due(self.account.schedule, unix_s)
+    pub(super) fn is_batch_due(&self, reading: ClockReading) -> bool {
+        self.account.clock.is_batch_due(self.account.schedule, reading)
     }
 
     /// Returns the unreleased entries whose own times have come.
@@ -29,14 +30,13 @@ impl Inventory {
     pub(super) fn run_schedule(
         &mut self,
         storage: &mut impl CustodianStorage,
-        unix_s: u64,
-        network_unix_s: u64,
+        reading: ClockReading,
         may_release: bool,
     ) -> bool {
         let waiting_count = self.waiting.len() + self.timed.len();
         let mut account = self.account.clone();
-        account.clock.record_reading(account.schedule, unix_s);
-        if !self.is_batch_due(unix_s) {
+        account.clock.record_reading(account.schedule, reading);
+        if !self.is_batch_due(reading) {
             self.overdue_batch = None;
             if account != self.account {
                 // After a failure, the next check tries again.
@@ -59,8 +59,8 @@ impl Inventory {
                 self.overdue_batch = Some(batch);
             }
         }
-        let due_keys = self.iter_due_keys(unix_s.min(network_unix_s));
-        let timed_keys = self.filter_releasable(&Vec::from_iter(due_keys));
+        let due_keys = self.iter_due_keys(reading.get_confirmed_time());
+        let timed_keys = self.plan_release(&Vec::from_iter(due_keys));
         if may_release && !timed_keys.is_empty() {
             self.release_files(storage, self.account.clone(), timed_keys);
         }
@@ -74,7 +74,7 @@ impl Inventory {
         candidates.retain(|key| {
             self.slots[key].held.row.entry().is_some_and(|it| !self.replaces_waiting_edition(it))
         });
-        let keys = self.filter_releasable(&candidates);
+        let keys = self.plan_release(&candidates);
         if !keys.is_empty() {
             self.release_files(storage, self.account.clone(), keys);
         }
@@ -98,6 +98,63 @@ impl Inventory {
             }
         }
         batch
+    }
+
+    /// Returns those of the due `candidates` that can be released, with what their stable links need.
+    ///
+    /// An edition with a time takes its corrections and the redirects with it. A redirect takes every
+    /// edition whose files are released, or else it would lead a link to an older edition or to none.
+    fn plan_release(&self, candidates: &[RowKey]) -> BTreeSet<RowKey> {
+        let mut keys = self.filter_releasable(candidates);
+        for &key in candidates {
+            self.add_with_dependencies(&mut keys, key);
+        }
+        let has_entry = |keys: &BTreeSet<RowKey>, is_selected: fn(&ManifestEntry) -> bool| {
+            keys.iter().filter_map(|key| self.slots[key].held.row.entry()).any(is_selected)
+        };
+        if has_entry(&keys, |entry| entry.is_list() && entry.release_unix_s.is_some()) {
+            for key in self.iter_waiting_keys(ManifestEntry::is_redirect) {
+                self.add_with_dependencies(&mut keys, key);
+            }
+        }
+        if has_entry(&keys, ManifestEntry::is_redirect) {
+            keys.extend(self.iter_waiting_keys(ManifestEntry::is_edition));
+            return self.filter_releasable(&Vec::from_iter(keys));
+        }
+        keys
+    }
+
+    /// Adds `key` and the waiting members that it may take with it to `keys`, if that releases it.
+    fn add_with_dependencies(&self, keys: &mut BTreeSet<RowKey>, key: RowKey) {
+        let Some(list) = self.slots[&key].held.row.entry().filter(|_| !keys.contains(&key)) else {
+            return;
+        };
+        if !list.is_redirect() && list.release_unix_s.is_none() {
+            return;
+        }
+        let is_dependency = |key: &RowKey| {
+            self.slots.get(key).and_then(|slot| slot.held.row.entry()).is_some_and(|member| {
+                self.waiting.contains(&(member.order, *key))
+                    && (list.is_redirect() || member.timing == Timing::Correction)
+            })
+        };
+        let dependencies = list.members.iter().copied().filter(is_dependency);
+        let candidates = keys.iter().copied().chain(dependencies).chain([key]);
+        let releasable = self.filter_releasable(&Vec::from_iter(candidates));
+        if releasable.contains(&key) {
+            *keys = releasable;
+        }
+    }
+
+    /// Returns the waiting rows of the manifest whose entries are `is_selected`.
+    fn iter_waiting_keys(
+        &self,
+        is_selected: fn(&ManifestEntry) -> bool,
+    ) -> impl Iterator<Item = RowKey> {
+        self.waiting.iter().map(|&(_, key)| key).filter(move |key| {
+            let held = &self.slots[key].held;
+            held.tag.is_some() && held.row.entry().is_some_and(is_selected)
+        })
     }
 
     /// Returns those of `candidates` that still wait, without the lists whose members would.

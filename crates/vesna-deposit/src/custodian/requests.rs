@@ -7,14 +7,17 @@ use vesna_proto::{ContentHash, tree};
 
 use super::account::{Account, HeldRow};
 use super::inventory::{Inventory, PartialCopy, Slot, compute_footprint, measure_row};
-use crate::CustodianStorage;
 use crate::manifest::{Cause, MAX_ROW_COUNT, Row, RowKey, Tag, Timing, Visibility};
 use crate::message::{Chunk, ListedRow, MAX_BATCH_FILE_COUNT, Refusal, Update, collect_page};
-use crate::schedule::ReleaseClock;
+use crate::schedule::{ClockReading, ReleaseClock};
+use crate::{CustodianStorage, IncomingFile};
 
 /// A manifest gets no new visible entry beyond this length, plus the quota's share below.
 const BASE_MANIFEST_BYTES: u64 = 16 << 20;
 const QUOTA_BYTES_PER_MANIFEST_BYTE: u64 = 64;
+
+/// The largest list that a reader accepts, in bytes.
+const MAX_LIST_SIZE: u64 = 8 << 20;
 
 impl Inventory {
     pub(super) fn list_page(&self, after: Option<RowKey>) -> Vec<ListedRow> {
@@ -31,7 +34,7 @@ impl Inventory {
     pub(super) fn apply_update(
         &mut self,
         storage: &mut impl CustodianStorage,
-        unix_s: u64,
+        reading: ClockReading,
         update: Update,
     ) -> Result<(), Refusal> {
         self.validate_update(&update)?;
@@ -41,7 +44,7 @@ impl Inventory {
         if has_new_schedule {
             account.schedule = schedule;
             account.clock = ReleaseClock::default();
-            account.clock.record_reading(schedule, unix_s);
+            account.clock.record_reading(schedule, reading);
         }
         let unlisted_keys = update.deleted_hashes.iter().map(RowKey::from_unlisted_hash);
         let mut deleted_keys = Vec::from_iter(unlisted_keys.filter(|key| self.is_unlisted(key)));
@@ -57,6 +60,7 @@ impl Inventory {
                 changes.push((key, Some(slot)));
             }
         }
+        let mut restricted_keys = Vec::new();
         for (row, tag) in update.rows {
             // The entry replaces the unlisted row of its copy, if there is one.
             let old_key = row.entry().and_then(|entry| self.keys_by_hash.get(&entry.file.hash));
@@ -67,16 +71,29 @@ impl Inventory {
             // The depositor has hashed only the files that were reported as stored. Any other
             // copy has appeared since, and becomes an unlisted one.
             let is_stored = self.slots.get(&old_key).is_some_and(|slot| slot.is_stored);
-            if row.entry().is_none() && (is_stored || !row.has_cause(Cause::Ended)) {
+            let is_deleted = row.entry().is_none() && (is_stored || !row.has_cause(Cause::Ended));
+            let mut slot = self.build_slot(old_key, row, tag);
+            let old = self.slots.get(&old_key).map(|slot| &slot.held);
+            if is_deleted {
                 deleted_keys.push(old_key);
+                let old_hash = old.and_then(|old| Some(old.row.entry()?.file.hash));
+                let old_hash = old_hash.filter(|_| !self.has_disk);
+                slot.held.undeleted_hash = old_hash.or(old.and_then(|old| old.undeleted_hash));
+            } else if old.is_some_and(|old| {
+                old.row.is_visible()
+                    && slot.held.row.entry().is_some()
+                    && (!slot.held.row.is_visible() || old.row.epoch != slot.held.row.epoch)
+            }) {
+                self.unmarked_keys.insert(old_key);
+                restricted_keys.push(old_key);
             }
-            let slot = self.build_slot(old_key, row, tag);
             if !slot.held.row.is_visible() || !slot.held.is_released {
                 hidden_keys.push(old_key);
             }
             changes.push((slot.held.key(), Some(slot)));
         }
         let is_closing = account.is_closed() && !self.account.is_closed();
+        self.mark_hidden_copies(storage);
         // The copies go first: that frees a full disk, and a crash leaves none without its entry.
         let result = self
             .delete_copies(storage, &deleted_keys)
@@ -84,17 +101,28 @@ impl Inventory {
         if result.is_err() {
             if is_closing {
                 hidden_keys = self.slots.keys().copied().collect();
+                self.unmarked_keys.extend(&hidden_keys);
             }
-            for key in hidden_keys {
+            self.unmarked_keys.extend(deleted_keys);
+            for key in hidden_keys.into_iter().chain(restricted_keys) {
                 self.modify_slot(storage, key, |slot| slot.is_suspended = true);
                 self.suspended_keys.insert(key);
             }
             return result;
         }
+        self.unmarked_keys.retain(|key| self.slots.get(key).is_some_and(|slot| slot.is_suspended));
         if has_new_schedule {
             self.overdue_batch = None;
         }
         if update.ends_suspension {
+            self.unmarked_keys.clear();
+            // A depositor that is old too has a lower generation. After a failure, the next opening
+            // suspends these copies until it connects again.
+            if self.max_hidden_generation > self.account.get_generation() {
+                storage
+                    .mark_copies(self.id, &self.list_stored_hashes(&self.suspended_keys), 0)
+                    .ok();
+            }
             for key in std::mem::take(&mut self.suspended_keys) {
                 self.modify_slot(storage, key, |slot| slot.is_suspended = false);
             }
@@ -122,26 +150,29 @@ impl Inventory {
         let mut files = Vec::new();
         for (index, key) in keys.iter().enumerate() {
             let slot = self.slots.get(key).filter(|slot| !slot.is_stored);
-            let file =
-                &slot.and_then(|slot| slot.held.row.entry()).ok_or(Refusal::InvalidRequest)?.file;
-            if let Some(rest_bytes) = free_bytes.checked_sub(compute_footprint(file.size)) {
+            let entry =
+                slot.and_then(|slot| slot.held.row.entry()).ok_or(Refusal::InvalidRequest)?;
+            let (hash, size) = (entry.file.hash, entry.file.size);
+            if let Some(rest_bytes) = free_bytes.checked_sub(compute_footprint(size)) {
                 free_bytes = rest_bytes;
                 indexes.push(index);
-                files.push((file.hash, file.size));
+                let may_use_reserve = entry.is_replacement() && size <= MAX_LIST_SIZE;
+                files.push(IncomingFile { hash, size, may_use_reserve });
                 results.push(Err(Refusal::DiskFull));
             } else {
                 results.push(Err(Refusal::QuotaExceeded));
             }
         }
         self.partial_copies.clear();
+        self.prune_partial_copies(storage, &files, free_bytes)?;
         let chunk_sets = match storage.start_files(self.id, &files).map_err(Refusal::from) {
             Err(Refusal::DiskFull) => Vec::new(),
             result => result?,
         };
-        for ((index, (hash, size)), chunks) in indexes.into_iter().zip(files).zip(chunk_sets) {
+        for ((index, file), chunks) in indexes.into_iter().zip(files).zip(chunk_sets) {
             let absent_run = chunks.find_absent_run(0, 1);
-            results[index] = Ok(absent_run.map_or(tree::count_chunks(size), |run| run.start));
-            self.partial_copies.insert(keys[index], PartialCopy { hash, size, chunks });
+            results[index] = Ok(absent_run.map_or(tree::count_chunks(file.size), |run| run.start));
+            self.partial_copies.insert(keys[index], PartialCopy { file, chunks });
         }
         Ok(results)
     }
@@ -154,10 +185,10 @@ impl Inventory {
     ) -> Result<(), Refusal> {
         for Chunk { key, index, encoded_chunk } in chunks {
             let Some(copy) = self.partial_copies.get_mut(key) else { continue };
-            tree::verify_chunk(&copy.hash, copy.size, *index, encoded_chunk)
+            tree::verify_chunk(&copy.file.hash, copy.file.size, *index, encoded_chunk)
                 .or(Err(Refusal::InvalidRequest))?;
             if !copy.chunks.contains(*index) {
-                storage.write_file_chunk(self.id, &copy.hash, copy.size, *index, encoded_chunk)?;
+                storage.write_file_chunk(self.id, &copy.file, *index, encoded_chunk)?;
                 copy.chunks.insert(*index);
             }
         }
@@ -207,6 +238,30 @@ impl Inventory {
             }
             _ => Err(Refusal::InvalidRequest),
         }
+    }
+
+    /// Deletes the partial copies beside `started` that the manifest does not show, or that exceed
+    /// `free_bytes`. The others resume in a later batch, whatever is refused or urgent meanwhile.
+    fn prune_partial_copies(
+        &self,
+        storage: &mut impl CustodianStorage,
+        started: &[IncomingFile],
+        mut free_bytes: u64,
+    ) -> Result<(), Refusal> {
+        let mut hashes = Vec::new();
+        for (hash, size) in storage.list_partial_copies(self.id) {
+            if started.iter().any(|file| file.hash == hash) {
+                continue;
+            }
+            let slot = self.keys_by_hash.get(&hash).map(|key| &self.slots[key]);
+            match free_bytes.checked_sub(compute_footprint(size)) {
+                Some(rest_bytes) if slot.is_some_and(|slot| slot.held.row.is_visible()) => {
+                    free_bytes = rest_bytes;
+                }
+                _ => hashes.push(hash),
+            }
+        }
+        Ok(hashes.iter().try_for_each(|hash| storage.delete_partial_copy(self.id, hash))?)
     }
 
     fn is_unlisted(&self, key: &RowKey) -> bool {
@@ -265,10 +320,14 @@ impl Inventory {
             None => was_released,
         };
         let is_stored = row.entry().is_some() && old.is_some_and(|old| old.is_stored);
-        Slot { held: HeldRow { row, tag: Some(tag), is_released }, is_stored, is_suspended: false }
+        Slot {
+            held: HeldRow { row, tag: Some(tag), is_released, undeleted_hash: None },
+            is_stored,
+            is_suspended: false,
+        }
     }
 
-    /// Deletes the copies of the entries `keys`. Those on an absent disk return as unlisted ones.
+    /// Deletes the copies of the entries `keys`. Those on an absent disk are deleted when it returns.
     fn delete_copies(
         &mut self,
         storage: &mut impl CustodianStorage,

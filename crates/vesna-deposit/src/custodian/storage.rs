@@ -6,6 +6,25 @@ use vesna_proto::{ChunkSet, ContentHash, FileInfo};
 
 use crate::{Account, DepositId, HeldRow, RowKey};
 
+/// A complete copy.
+pub struct OpenCopy {
+    /// Its description.
+    pub file: FileInfo,
+    /// The value from [`CustodianStorage::mark_copies`], or 0.
+    pub hidden_generation: u64,
+}
+
+/// A file whose chunks arrive.
+#[derive(Clone, Copy)]
+pub struct IncomingFile {
+    /// Its hash.
+    pub hash: ContentHash,
+    /// Its size, in bytes.
+    pub size: u64,
+    /// Whether it may take the disk's last free space, since a stable link is offline without it.
+    pub may_use_reserve: bool,
+}
+
 /// A custodian's state and copies. Each deposit has its own copies, also of a file that another has.
 pub trait CustodianStorage {
     /// Stores `account` and `rows` in one durable transaction. `None` deletes a row.
@@ -18,7 +37,19 @@ pub trait CustodianStorage {
 
     /// Opens the copies of a deposit anew, and returns the complete ones. None is served until
     /// [`Self::serve_file`]. It fails while their disk is absent.
-    fn open_copies(&mut self, id: DepositId) -> io::Result<Vec<FileInfo>>;
+    fn open_copies(&mut self, id: DepositId) -> io::Result<Vec<OpenCopy>>;
+
+    /// Records in the complete copies of `hashes` the `generation` of the update that hides them,
+    /// durably and without new disk space. They are not served until [`Self::serve_file`].
+    fn mark_copies(
+        &mut self,
+        id: DepositId,
+        hashes: &[ContentHash],
+        generation: u64,
+    ) -> io::Result<()>;
+
+    /// Returns the hash and the size of each partial copy that was never complete.
+    fn list_partial_copies(&self, id: DepositId) -> Vec<(ContentHash, u64)>;
 
     /// Checks a bounded part of the open copies for damage. Returns whether a copy was lost or
     /// found, or the disk was unmounted, since [`Self::open_copies`].
@@ -33,20 +64,18 @@ pub trait CustodianStorage {
         description: Option<(&FileInfo, u64)>,
     );
 
-    /// Starts or resumes a partial copy for each hash and size, and deletes the other partial ones.
+    /// Deletes one of those. A complete copy of `hash` stays.
+    fn delete_partial_copy(&mut self, id: DepositId, hash: &ContentHash) -> io::Result<()>;
+
+    /// Starts or resumes a partial copy for each of `files`.
     /// Returns the stored chunks of as many of the first files as the disk has space for.
-    fn start_files(
-        &mut self,
-        id: DepositId,
-        files: &[(ContentHash, u64)],
-    ) -> io::Result<Vec<ChunkSet>>;
+    fn start_files(&mut self, id: DepositId, files: &[IncomingFile]) -> io::Result<Vec<ChunkSet>>;
 
     /// Stores a verified chunk of a partial copy.
     fn write_file_chunk(
         &mut self,
         id: DepositId,
-        hash: &ContentHash,
-        size: u64,
+        file: &IncomingFile,
         index: u32,
         encoded_chunk: &[u8],
     ) -> io::Result<()>;

@@ -1,13 +1,13 @@
 //! The state of one deposited file, as the user sees it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind};
 
-use super::replica::{Claim, Presence, Replica, Slot};
+use super::replica::{Claim, Presence, Replica, Slot, Standing};
 use crate::manifest::{ManifestEntry, Phase, Timing};
-use crate::{DepositorStorage, LibraryState};
+use crate::{DepositorStorage, LibraryState, Schedule};
 
 /// How far a file has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +37,17 @@ pub struct DepositedFile {
     pub is_missing: bool,
     /// Whether it is served even while it is missing.
     pub is_pinned: bool,
+}
+
+/// The next edition of a collection that the custodian is to release.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitingEdition {
+    /// The collection's title, with `-` for `/`.
+    pub title: String,
+    /// When the last of its files is released, if all arrive in time, in seconds since 1970.
+    pub release_unix_s: u64,
+    /// Whether no edition of the title is released, so that its link opens nothing until then.
+    pub is_first: bool,
 }
 
 /// A [`DepositedFile`] that borrows its description.
@@ -93,6 +104,77 @@ impl Replica {
             }
         }
         hashes.into_iter().collect()
+    }
+
+    /// Counts the replacement editions whose rows the custodian has, and whose content it lacks.
+    pub(super) fn count_queued_replacements(&self) -> usize {
+        let replacements = self.iter_editions().filter(|(slot, entry)| {
+            entry.is_replacement()
+                && slot.presence != Presence::Absent
+                && self.uploads.contains(&(0, slot.record.key()))
+        });
+        replacements.count()
+    }
+
+    /// Counts the withdrawn files that this former custodian serves, until it learns of the end.
+    pub(super) fn count_served_withdrawals(&self) -> usize {
+        let has_ended = self.header.confirmed_settings.is_none_or(|it| it.phase == Phase::Closed);
+        if has_ended || self.header.standing == Standing::Deleted {
+            return 0;
+        }
+        let records = self.unsent.iter().map(|(.., key)| &self.slots[key].record);
+        records
+            .filter(|record| record.row.has_withdrawal() && record.get_status().is_stored)
+            .count()
+    }
+
+    pub(super) fn list_waiting_editions(
+        &self,
+        schedule: Schedule,
+        unix_s: u64,
+    ) -> Vec<WaitingEdition> {
+        let is_waiting = |slot: &Slot| !slot.record.was_released && slot.record.row.is_visible();
+        let (mut editions, mut released_names) = (BTreeMap::new(), BTreeSet::new());
+        for (slot, entry) in self.iter_editions().filter(|it| it.1.kind == FileKind::Collection) {
+            if slot.record.was_released {
+                released_names.insert(&entry.file.name);
+            } else if is_waiting(slot) && !self.is_blocked(slot) {
+                editions.entry(&entry.file.name).or_insert(entry);
+            }
+        }
+        if editions.is_empty() {
+            return Vec::new();
+        }
+        let is_counted = |entry: &ManifestEntry| {
+            !entry.is_list() && entry.timing == Timing::Scheduled && entry.release_unix_s.is_none()
+        };
+        let queue =
+            self.iter_entries().filter(|(slot, entry)| is_waiting(slot) && is_counted(entry));
+        let mut orders = Vec::from_iter(queue.map(|(_, entry)| entry.order));
+        orders.sort_unstable();
+        let get_release_time = |entry: &ManifestEntry| match entry.release_unix_s {
+            Some(time) => time,
+            None if is_counted(entry) => {
+                schedule.get_release_time(unix_s, orders.partition_point(|&it| it < entry.order))
+            }
+            None if entry.timing >= Timing::Immediate && entry.replaced_keys.is_empty() => unix_s,
+            None => schedule.get_next_time(unix_s),
+        };
+        let describe_edition = |(name, edition): (&String, &ManifestEntry)| {
+            let members = edition.members.iter().filter_map(|key| self.slots.get(key));
+            // An edition with a time takes its corrections with it.
+            let members = (members.filter(|slot| is_waiting(slot)).filter_map(Slot::entry))
+                .filter(|it| it.timing != Timing::Correction || edition.release_unix_s.is_none());
+            WaitingEdition {
+                title: name.trim_end_matches(".vesna-collection").to_owned(),
+                release_unix_s: members
+                    .chain([edition])
+                    .map(get_release_time)
+                    .fold(unix_s, u64::max),
+                is_first: !released_names.contains(name),
+            }
+        };
+        editions.into_iter().map(describe_edition).collect()
     }
 
     /// Returns whether the library lacks the file of `slot`, and the custodian may have it.

@@ -341,6 +341,9 @@ impl Replica {
         let release_time =
             storage.find_release_time(&file).filter(|_| file.kind == FileKind::Recording);
         let mut entry = build_entry(&self.keys, file, 0);
+        if entry.is_redirect() {
+            entry.members.retain(|key| self.continues_released_link(storage, key));
+        }
         entry.release_unix_s = release_time.map(|time| time.unix_s);
         entry.directory_tag = directory.map_or(0, |path| self.keys.compute_directory_tag(&path));
         if has_hidden_directory {

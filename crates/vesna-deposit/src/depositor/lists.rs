@@ -20,12 +20,14 @@ pub(super) struct Restrictions {
 impl Replica {
     /// Removes the editions whose successors are released, and the shards that no catalog names.
     /// It removes none that the library offers. A closed deposit does not wait for the release, nor
-    /// does an unreleased collection whose successor has another title.
+    /// does an unreleased collection whose successor has another title. An edition of another key
+    /// replaces none until the redirect is served, since the stable link does not lead to it before.
     pub(super) fn retire_lists(&mut self, storage: &impl DepositorStorage) {
         if !self.have_lists_changed || self.header.is_list_lost {
             return;
         }
         let is_served = |slot: &Slot| slot.is_release_confirmed() && self.is_stored(slot);
+        let has_waiting_redirect = self.has_waiting_redirect();
         let editions = self.iter_editions().filter(|(slot, _)| slot.presence != Presence::Offered);
         let editions = editions.filter_map(|(slot, old)| {
             let is_waiting_collection = old.kind == FileKind::Collection
@@ -35,8 +37,13 @@ impl Replica {
             let is_retitled = |new: &Slot| {
                 is_waiting_collection && new.entry().is_some_and(|it| it.file.name != old.file.name)
             };
+            // The title tag of an edition has the words that are hashed from its stable link.
+            let is_reachable = |new: &Slot| {
+                !has_waiting_redirect
+                    || new.entry().is_some_and(|it| it.file.tags.title == old.file.tags.title)
+            };
             let (new_slot, new) = self.find_successor(storage, old, |new| {
-                self.is_closed() || is_served(new) || is_retitled(new)
+                self.is_closed() || (is_served(new) && is_reachable(new)) || is_retitled(new)
             })?;
             let cause = if old.is_visible() && !self.is_closed() && is_covered_by(old, new) {
                 Cause::Superseded { successor: new_slot.record.key() }
@@ -58,6 +65,31 @@ impl Replica {
             self.put_tombstone(key, Cause::Removed);
         }
         self.have_lists_changed = false;
+    }
+
+    pub(super) fn has_waiting_redirect(&self) -> bool {
+        self.iter_editions().any(|(slot, entry)| {
+            entry.is_redirect() && slot.presence == Presence::Offered && !slot.record.was_released
+        })
+    }
+
+    /// Returns whether the edition `key` continues a stable link that has been online. A redirect
+    /// waits for no other edition, which may be the first of a programme that starts much later.
+    pub(super) fn continues_released_link(
+        &self,
+        storage: &impl DepositorStorage,
+        key: &RowKey,
+    ) -> bool {
+        let Some((slot, new)) = self.slots.get(key).and_then(|it| Some((it, it.entry()?))) else {
+            return true;
+        };
+        let new_location = self.keys.open_location(&new.sealed_location);
+        slot.record.was_released
+            || (new.is_replacement() && new.replaced_keys.is_empty())
+            || self.iter_editions().filter(|(slot, _)| slot.record.was_released).any(|(_, old)| {
+                let old_location = self.keys.open_location(&old.sealed_location);
+                storage.is_successor((&new.file, &new_location), (&old.file, &old_location))
+            })
     }
 
     /// Marks as removed all editions that precede a removed or excluded one, so that a shard waits

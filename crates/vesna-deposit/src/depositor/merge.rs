@@ -33,6 +33,11 @@ impl Replica {
         for (key, (remote_row, remote)) in remote_rows {
             let local = self.slots.get(&key);
             let mut row = match local {
+                Some(local) if self.may_be_undone(local, &remote_row) => {
+                    let mut row = remote_row.clone();
+                    row.entry_mut().into_iter().for_each(ManifestEntry::mark_withdrawn);
+                    row
+                }
                 Some(local) => merge_row(local, &remote_row),
                 None => remote_row.clone(),
             };
@@ -55,7 +60,14 @@ impl Replica {
             let was_stored = local.is_some_and(|local| local.was_stored)
                 || (remote.status.is_stored && row.entry().is_some());
             let remote = Some(remote);
-            self.put_record(Record { row, remote, was_disclosed, was_stored, was_released });
+            self.put_record(Record {
+                row,
+                remote,
+                was_disclosed,
+                was_stored,
+                was_released,
+                is_newer_than_restore: false,
+            });
         }
         self.unlisted.clear();
         self.claims.clear();
@@ -80,6 +92,18 @@ impl Replica {
             self.header.generation = 1;
         }
         self.repeat_releases();
+    }
+
+    /// Returns whether `local` is an unconfirmed withdrawal from a backup, and a command has shared
+    /// the file again in `remote`. Either may be the later one, so the copy is hidden and kept.
+    fn may_be_undone(&self, local: &Slot, remote: &Row) -> bool {
+        let Record { row, is_newer_than_restore, .. } = &local.record;
+        self.header.is_list_lost
+            && !is_newer_than_restore
+            && !local.is_confirmed()
+            && row.has_cause(Cause::Withdrawn)
+            && remote.entry().is_some()
+            && remote.epoch.readmission_count > row.epoch.readmission_count
     }
 
     /// Records that the custodian has stored the row `key` with `tag`.

@@ -67,6 +67,10 @@ pub struct Record {
     pub(crate) was_stored: bool,
     /// Whether any custodian has released it in this epoch.
     pub(crate) was_released: bool,
+    /// Whether the tombstone is newer than the restore that has lost the list, and so than any row of
+    /// the custodian's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_newer_than_restore: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +98,14 @@ impl Record {
 
     pub(crate) fn new(key: RowKey, body: Body) -> Self {
         let row = Row { key, epoch: Epoch::default(), revision: 1, body, was_disclosed: false };
-        Self { row, remote: None, was_disclosed: false, was_stored: false, was_released: false }
+        Self {
+            row,
+            remote: None,
+            was_disclosed: false,
+            was_stored: false,
+            was_released: false,
+            is_newer_than_restore: false,
+        }
     }
 
     pub(super) fn get_status(&self) -> CopyStatus {
@@ -315,6 +326,8 @@ impl Replica {
         let old = self.slots.get(&key).map(|slot| &slot.record);
         let mut record = Record::new(key, Body::Tombstone(cause));
         record.row.revision = self.get_next_revision();
+        record.is_newer_than_restore = self.header.is_list_lost
+            && old.is_none_or(|old| !old.row.has_cause(cause) || old.is_newer_than_restore);
         if let Some(old) = old {
             record.row.epoch = old.row.epoch;
             record.remote = old.remote;

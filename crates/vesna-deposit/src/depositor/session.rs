@@ -352,6 +352,7 @@ impl Session {
     ) -> bool {
         if replica.header.phase != Phase::Backlog
             || !self.is_complete(replica, *context.schedule)
+            || self.uploader.has_refused_files()
             || self.report.is_none_or(|report| report.used_bytes == 0)
         {
             return false;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 
-use super::file_view::{DepositedFile, FileState, FileView};
+use super::file_view::{DepositedFile, FileState, FileView, WaitingEdition};
 use super::replica::{Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
 use crate::manifest::{Cause, ManifestEntry, Phase};
@@ -85,9 +85,10 @@ pub struct DepositProgress {
     pub withdrawn: FileTotals,
     /// Whether the totals may lack files until the custodian connects with its disk.
     pub is_list_lost: bool,
-    /// The number of withdrawals that the custodian has not confirmed.
+    /// The number of withdrawals that the custodian has not confirmed, or a former one that still serves.
     pub withdrawal_count: usize,
-    /// The number of hidings, renames and other changes that the custodian has not confirmed.
+    /// The number of hidings, renames and other changes that the custodian has not confirmed. An
+    /// edition that a withdrawal has signed again counts until the custodian has stored it.
     pub pending_change_count: usize,
     /// The number of unreleased recordings that have a time of their own.
     #[serde(default)]
@@ -202,7 +203,11 @@ impl Depositor {
             let keys = replica.iter_unsent(Priority::Hiding);
             progress.pending_change_count =
                 keys.chain(replica.iter_unsent(Priority::Change)).count();
+            progress.pending_change_count += replica.count_queued_replacements();
         }
+        let former_replicas = self.iter_replicas().filter(|replica| replica.is_closed());
+        progress.withdrawal_count +=
+            former_replicas.map(Replica::count_served_withdrawals).sum::<usize>();
         let unreleased = replica.iter_entries().filter(|(slot, _)| !slot.record.was_released);
         progress.timed_count = unreleased
             .filter(|(_, it)| it.release_unix_s.is_some() && it.is_visible() && !it.is_list())
@@ -244,6 +249,18 @@ impl Depositor {
         });
         let find_claim = || self.iter_replicas().find_map(|replica| replica.find_claim(hash));
         entry_view.or_else(|| find_claim().map(FileView::from)).map(FileView::into_deposited_file)
+    }
+
+    /// Returns whether the custodian has yet to release a redirect, and so needs the old key's editions.
+    pub fn has_waiting_redirect(&self) -> bool {
+        self.find_current().is_some_and(|deposit| deposit.replica.has_waiting_redirect())
+    }
+
+    /// Returns the first unreleased edition of each collection, unless a backlog releases them.
+    pub fn list_waiting_editions(&self, unix_s: u64) -> Vec<WaitingEdition> {
+        let replica = self.find_current().map(|deposit| &deposit.replica);
+        let replica = replica.filter(|replica| replica.header.phase == Phase::Scheduled);
+        replica.map_or_else(Vec::new, |it| it.list_waiting_editions(self.schedule, unix_s))
     }
 
     /// Returns whether a current or former custodian may have a complete copy of `hash`.

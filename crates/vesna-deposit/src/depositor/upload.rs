@@ -26,6 +26,8 @@ pub(super) struct Uploader {
     pub(super) unacknowledged_count: usize,
     /// The size from which files do not fit.
     refused_size: Option<u64>,
+    /// The files that set `refused_size`. A replacement edition may fit although a smaller file does not.
+    refused_keys: BTreeSet<RowKey>,
     unreadable_keys: BTreeSet<RowKey>,
     /// [`Replica::change_count`] when no file was left to start.
     drained_at: Option<u64>,
@@ -52,6 +54,10 @@ impl Uploader {
         self.files.front().map_or(0, |file| tree::get_chunk_offset(file.next_index).min(file.size))
     }
 
+    pub(super) fn has_refused_files(&self) -> bool {
+        self.refused_size.is_some()
+    }
+
     pub(super) fn has_failed_reads(&self) -> bool {
         !self.unreadable_keys.is_empty()
     }
@@ -59,6 +65,7 @@ impl Uploader {
     /// Lets the next batch include the files that were refused or unreadable.
     pub(super) fn clear_failures(&mut self) {
         self.refused_size = None;
+        self.refused_keys.clear();
         self.unreadable_keys.clear();
         self.drained_at = None;
     }
@@ -84,7 +91,9 @@ impl Uploader {
             let Some(entry) = slot.entry() else { continue };
             if slot.presence == Presence::Absent || self.unreadable_keys.contains(&key) {
                 self.has_unreadable_files |= entry.visibility == Visibility::Visible;
-            } else if self.refused_size.is_none_or(|size| entry.file.size < size) {
+            } else if self.refused_size.is_none_or(|size| entry.file.size < size)
+                || (entry.is_replacement() && !self.refused_keys.contains(&key))
+            {
                 batch.push(Upload {
                     key,
                     hash: entry.file.hash,
@@ -121,6 +130,7 @@ impl Uploader {
                 Err(Refusal::DiskFull) if refusal == Some(Refusal::DiskFull) => {}
                 Err(reason) => {
                     self.refused_size = Some(file.size.min(self.refused_size.unwrap_or(u64::MAX)));
+                    self.refused_keys.insert(file.key);
                     refusal = Some(reason);
                 }
             }

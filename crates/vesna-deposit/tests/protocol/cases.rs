@@ -1,7 +1,9 @@
 //! The rules that the model does not state: exact release times, costs, upgrades and hostile peers.
 
 mod faults;
+mod links;
 mod padding;
+mod recovery;
 mod times;
 
 use std::collections::BTreeSet;
@@ -442,20 +444,34 @@ fn tombstone_beats_an_old_library_until_a_command_names_the_file() {
 }
 
 #[test]
-fn clock_jumps_release_one_batch_and_pause_nothing() {
+fn jumps_of_one_clock_release_nothing_and_pause_nothing() {
     let (mut network, _) = Network::with_waiting_files::<10>();
-    for _ in 0..2 {
-        network.set_clock_error(20);
-        network.set_clock_error(0);
-        assert_eq!(network.count_served_files(), 1);
+    for (day_count, error_days) in [20, 21, -400, -1].into_iter().enumerate() {
+        for index in [CUSTODIAN, DEPOSITOR] {
+            for error_days in [error_days, 0] {
+                network.nodes[index].clock_error_s = error_days * DAY_S;
+                network.run_for(11.0);
+                assert_eq!(network.count_served_files(), day_count, "{index}, {error_days}");
+            }
+        }
+        network.pass_day();
+        assert_eq!(network.count_served_files(), day_count + 1);
     }
-    network.pass_day();
-    assert_eq!(network.count_served_files(), 2);
-    network.set_clock_error(-400);
-    network.set_clock_error(0);
-    assert_eq!(network.count_served_files(), 2);
-    network.pass_day();
-    assert_eq!(network.count_served_files(), 3);
+}
+
+#[test]
+fn clock_that_stays_wrong_releases_one_batch_a_day_and_its_correction_none() {
+    for error_s in [-30 * DAY_S, -3600, 3600, 30 * DAY_S] {
+        let (mut network, _) = Network::with_waiting_files::<10>();
+        network.nodes[CUSTODIAN].clock_error_s = error_s;
+        network.run_for(11.0);
+        (0..3).for_each(|_| network.pass_day());
+        assert_eq!(network.count_served_files(), 3, "{error_s}");
+        network.set_clock_error(0);
+        assert_eq!(network.count_served_files(), 3, "{error_s}");
+        network.pass_day();
+        assert_eq!(network.count_served_files(), 4, "{error_s}");
+    }
 }
 
 #[test]

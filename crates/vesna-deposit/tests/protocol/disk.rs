@@ -7,7 +7,8 @@ use std::rc::Rc;
 use serde::Serialize;
 use vesna_deposit::{
     Account, Custodian, CustodianStorage, DepositId, Depositor, DepositorHeader, DepositorStorage,
-    Deposits, FileKind, HeldRow, LibraryFile, LibraryState, ManifestSecret, Record, RowKey,
+    Deposits, FileKind, HeldRow, IncomingFile, LibraryFile, LibraryState, ManifestSecret, OpenCopy,
+    Record, RowKey,
 };
 use vesna_proto::tree::{self, Tree};
 use vesna_proto::{ChunkSet, ContentHash, FileInfo, Tags};
@@ -60,6 +61,7 @@ pub(crate) struct CustodianState {
 pub(crate) struct StoredCopy {
     pub(crate) file: FileInfo,
     chunks: BTreeMap<u32, Vec<u8>>,
+    hidden_generation: u64,
 }
 
 #[derive(Default)]
@@ -75,9 +77,14 @@ pub(crate) struct Disk {
     pub(crate) custodian: CustodianState,
     pub(crate) copies: BTreeMap<ContentHash, StoredCopy>,
     partial_copies: BTreeMap<ContentHash, BTreeMap<u32, Vec<u8>>>,
+    partial_sizes: BTreeMap<ContentHash, u64>,
     pub(crate) are_copies_absent: bool,
     pub(crate) have_copies_changed: bool,
     pub(crate) is_full: bool,
+    /// Whether only the space that deposits leave to the user is free.
+    pub(crate) has_only_reserve: bool,
+    /// Whether the last write of the custodian's state has failed, which stops all serving.
+    pub(crate) has_failed_save: bool,
     pub(crate) served: BTreeMap<ContentHash, FileInfo>,
     /// The complete copies that were deleted, until the test takes them.
     pub(crate) deleted_hashes: Vec<ContentHash>,
@@ -101,7 +108,7 @@ impl File {
         let file = self.described.file.clone();
         let chunks =
             (0..tree::count_chunks(file.size)).map(|it| (it, self.read_chunk(it))).collect();
-        StoredCopy { file, chunks }
+        StoredCopy { file, chunks, hidden_generation: 0 }
     }
 }
 
@@ -280,6 +287,7 @@ impl CustodianStorage for Disk {
         account: &Account,
         rows: &[(RowKey, Option<&HeldRow>)],
     ) -> io::Result<()> {
+        self.has_failed_save = self.is_full;
         self.check_space()?;
         self.custodian.account = Some((id, encode_json(account)));
         for (key, row) in rows {
@@ -292,11 +300,38 @@ impl CustodianStorage for Disk {
         Ok(())
     }
 
-    fn open_copies(&mut self, _id: DepositId) -> io::Result<Vec<FileInfo>> {
+    fn open_copies(&mut self, _id: DepositId) -> io::Result<Vec<OpenCopy>> {
         self.served.clear();
         self.have_copies_changed = false;
         self.check_presence()?;
-        Ok(self.copies.values().map(|copy| copy.file.clone()).collect())
+        let open_copy = |copy: &StoredCopy| OpenCopy {
+            file: copy.file.clone(),
+            hidden_generation: copy.hidden_generation,
+        };
+        Ok(self.copies.values().map(open_copy).collect())
+    }
+
+    fn mark_copies(
+        &mut self,
+        _id: DepositId,
+        hashes: &[ContentHash],
+        generation: u64,
+    ) -> io::Result<()> {
+        self.check_presence()?;
+        for hash in hashes {
+            self.served.remove(hash);
+            self.copies.entry(*hash).and_modify(|copy| copy.hidden_generation = generation);
+        }
+        Ok(())
+    }
+
+    fn list_partial_copies(&self, _id: DepositId) -> Vec<(ContentHash, u64)> {
+        self.partial_copies.keys().map(|hash| (*hash, self.partial_sizes[hash])).collect()
+    }
+
+    fn delete_partial_copy(&mut self, _id: DepositId, hash: &ContentHash) -> io::Result<()> {
+        self.partial_copies.remove(hash);
+        Ok(())
     }
 
     fn check_copies(&mut self, _id: DepositId) -> bool {
@@ -315,17 +350,16 @@ impl CustodianStorage for Disk {
         };
     }
 
-    fn start_files(
-        &mut self,
-        _id: DepositId,
-        files: &[(ContentHash, u64)],
-    ) -> io::Result<Vec<ChunkSet>> {
+    fn start_files(&mut self, _id: DepositId, files: &[IncomingFile]) -> io::Result<Vec<ChunkSet>> {
         self.check_presence()?;
         self.check_space()?;
-        let mut old_copies = std::mem::take(&mut self.partial_copies);
         let mut chunk_sets = Vec::new();
-        for &(hash, size) in files {
-            let chunks = old_copies.remove(&hash).unwrap_or_default();
+        for &IncomingFile { hash, size, may_use_reserve } in files {
+            if self.has_only_reserve && !may_use_reserve {
+                break;
+            }
+            self.partial_sizes.insert(hash, size);
+            let chunks = self.partial_copies.remove(&hash).unwrap_or_default();
             let mut chunk_set = ChunkSet::new(tree::count_chunks(size));
             chunks.keys().for_each(|&index| _ = chunk_set.insert(index));
             chunk_sets.push(chunk_set);
@@ -337,8 +371,7 @@ impl CustodianStorage for Disk {
     fn write_file_chunk(
         &mut self,
         _id: DepositId,
-        hash: &ContentHash,
-        _size: u64,
+        IncomingFile { hash, .. }: &IncomingFile,
         index: u32,
         encoded_chunk: &[u8],
     ) -> io::Result<()> {
@@ -370,7 +403,8 @@ impl CustodianStorage for Disk {
                 "{} is incomplete",
                 file.name
             );
-            self.copies.insert(file.hash, StoredCopy { file: file.clone(), chunks });
+            self.copies
+                .insert(file.hash, StoredCopy { file: file.clone(), chunks, hidden_generation: 0 });
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use vesna_deposit::{
     DepositProgress, DepositSummary, DepositedFile, Deposits, FormerState, Schedule, SessionState,
+    WaitingEdition,
 };
 use vesna_proto::{ContentHash, LinkId};
 
@@ -48,6 +49,9 @@ pub struct OwnDeposit {
     /// The files that the node's catalog must stop listing before the custodian releases it.
     #[serde(default)]
     pub catalog_blocking_hashes: Vec<ContentHash>,
+    /// When each collection gets its next edition.
+    #[serde(default)]
+    pub waiting_editions: Vec<WaitingEdition>,
     /// What is stored and released.
     #[serde(flatten)]
     pub progress: DepositProgress,
@@ -143,6 +147,7 @@ impl DepositWorker {
             schedule: depositor.schedule(),
             next_release_unix_s: depositor.schedule().get_next_time(get_unix_time()),
             catalog_blocking_hashes: depositor.list_catalog_blocking_hashes(&self.store),
+            waiting_editions: depositor.list_waiting_editions(get_unix_time()),
             progress,
         })
     }

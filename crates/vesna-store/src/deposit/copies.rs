@@ -1,16 +1,18 @@
 //! A custodian's copies: one [`CopyStore`] for each deposit, in a directory named after its ID.
 //!
-//! A copy carries no state, so any old or other disk is harmless. A deposit whose directory is
+//! Nothing in a copy makes it served, so any old or other disk is harmless. A deposit whose directory is
 //! absent is off. Only its acceptance creates that directory.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use vesna_deposit::{Account, CustodianStorage, DepositId, HeldRow, RowKey};
+use vesna_deposit::{
+    Account, CustodianStorage, DepositId, HeldRow, IncomingFile, OpenCopy, RowKey,
+};
 use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
 
@@ -73,6 +75,7 @@ impl DepositStore {
     fn close_copies(&mut self, id: DepositId) {
         self.sources.deposits.0.write().remove(&id);
         self.directory_versions.remove(&id);
+        self.served_editions.remove(&id);
     }
 
     fn load_copies(&mut self, id: DepositId) -> io::Result<Arc<CopyStore>> {
@@ -121,19 +124,50 @@ impl CustodianStorage for DepositStore {
         result
     }
 
-    fn open_copies(&mut self, id: DepositId) -> io::Result<Vec<FileInfo>> {
+    fn open_copies(&mut self, id: DepositId) -> io::Result<Vec<OpenCopy>> {
         let store = self.find_mounted_store(id).or_else(|_| self.load_copies(id))?;
         if let Some(version) = self.directory_versions.get_mut(&id) {
             version.external_change_count = store.get_external_change_count();
         }
+        self.served_editions.remove(&id);
         let mut files = Vec::new();
         for copy in store.list_copies() {
             if copy.state != CopyState::Partial {
                 store.set_offer(&copy.file.hash, None);
-                files.push(copy.file);
+                files.push(OpenCopy { file: copy.file, hidden_generation: copy.owner_data });
             }
         }
         Ok(files)
+    }
+
+    fn mark_copies(
+        &mut self,
+        id: DepositId,
+        hashes: &[ContentHash],
+        generation: u64,
+    ) -> io::Result<()> {
+        let store = self.find_mounted_store(id)?;
+        let copies = hashes.iter().filter_map(|hash| store.get_description(hash));
+        let copies = copies.filter(|copy| copy.state != CopyState::Partial);
+        let mark_copy =
+            |copy| CopyDescription { state: CopyState::Hidden, owner_data: generation, ..copy };
+        store.commit_copies(&Vec::from_iter(copies.map(mark_copy)))
+    }
+
+    fn list_partial_copies(&self, id: DepositId) -> Vec<(ContentHash, u64)> {
+        let Ok(store) = self.find_store(id) else { return Vec::new() };
+        let hashes = store.list_partial_hashes().into_iter();
+        hashes.filter_map(|hash| Some((hash, store.get_description(&hash)?.file.size))).collect()
+    }
+
+    fn delete_partial_copy(&mut self, id: DepositId, hash: &ContentHash) -> io::Result<()> {
+        let store = self.find_mounted_store(id)?;
+        match store.get_description(hash) {
+            Some(copy) if copy.state == CopyState::Partial && !copy.is_damaged => {
+                store.delete_copy(hash)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_copies(&mut self, id: DepositId) -> bool {
@@ -151,28 +185,18 @@ impl CustodianStorage for DepositStore {
         description: Option<(&FileInfo, u64)>,
     ) {
         if let Ok(store) = self.find_store(id) {
-            store.set_offer(hash, description);
+            self.served_editions.entry(id).or_default().set_offer(&store, hash, description);
         }
     }
 
-    fn start_files(
-        &mut self,
-        id: DepositId,
-        files: &[(ContentHash, u64)],
-    ) -> io::Result<Vec<ChunkSet>> {
+    fn start_files(&mut self, id: DepositId, files: &[IncomingFile]) -> io::Result<Vec<ChunkSet>> {
         let store = self.find_mounted_store(id)?;
-        let hashes: HashSet<_> = files.iter().map(|(hash, _)| hash).collect();
-        for hash in store.list_partial_hashes() {
-            if !hashes.contains(&hash) {
-                store.delete_copy(&hash)?;
-            }
-        }
         let mut stored_chunks = Vec::new();
         let mut needed_bytes = 0;
-        for &(hash, size) in files {
+        for file @ &IncomingFile { hash, size, .. } in files {
             let stored_bytes = u64::from(store.count_partial_chunks(&hash)) * CHUNK_LEN as u64;
             needed_bytes += CopyState::Hidden.compute_footprint(size).saturating_sub(stored_bytes);
-            if let Err(error) = check_free_space(&store, needed_bytes) {
+            if let Err(error) = check_free_space(&store, file, needed_bytes) {
                 if stored_chunks.is_empty() {
                     return Err(error);
                 }
@@ -187,14 +211,13 @@ impl CustodianStorage for DepositStore {
     fn write_file_chunk(
         &mut self,
         id: DepositId,
-        hash: &ContentHash,
-        size: u64,
+        file: &IncomingFile,
         index: u32,
         encoded_chunk: &[u8],
     ) -> io::Result<()> {
         let store = self.find_store(id)?;
-        check_free_space(&store, 0)?;
-        store.write_chunk(hash, size, index, encoded_chunk)
+        check_free_space(&store, file, 0)?;
+        store.write_chunk(&file.hash, file.size, index, encoded_chunk)
     }
 
     fn read_file_chunk(
@@ -252,10 +275,11 @@ fn read_device_and_inode(path: &Path) -> io::Result<(u64, u64)> {
     Ok(platform::get_device_and_inode(&fs::metadata(path)?))
 }
 
-/// Fails unless the disk of `store` can spare `needed_bytes`.
-fn check_free_space(store: &CopyStore, needed_bytes: u64) -> io::Result<()> {
+/// Fails unless the disk of `store` can spare `needed_bytes` for `file`.
+fn check_free_space(store: &CopyStore, file: &IncomingFile, needed_bytes: u64) -> io::Result<()> {
+    let reserved_bytes = if file.may_use_reserve { 0 } else { RESERVED_SPACE };
     match platform::get_free_space(store.path()) {
-        Some(free_bytes) if free_bytes < RESERVED_SPACE.saturating_add(needed_bytes) => {
+        Some(free_bytes) if free_bytes < reserved_bytes.saturating_add(needed_bytes) => {
             Err(io::ErrorKind::StorageFull.into())
         }
         _ => Ok(()),

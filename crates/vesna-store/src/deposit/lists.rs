@@ -113,7 +113,8 @@ impl Lists {
     }
 
     /// Returns the first edition of each title that the target of the redirect `file` has signed.
-    /// Without them, the redirect would break the stable links.
+    /// Without them, the redirect would break the stable links. It skips an earlier edition that the
+    /// custodian would never release.
     fn list_redirect_targets(&self, file: &FileInfo) -> Vec<ContentHash> {
         let Some(Announcement { kind: EditionKind::Redirect { target }, .. }) =
             Announcement::from_file(file)
@@ -126,6 +127,9 @@ impl Lists {
             if let Some(edition) = Announcement::from_file(&list.file)
                 && edition.key == target
                 && !edition.kind.is_statement()
+                && (list.state == ListState::Complete
+                    || !list.replaces.is_empty()
+                    || self.is_newest(&edition.hash))
                 && titles.insert(edition.title)
             {
                 hashes.push(edition.hash);
@@ -273,7 +277,10 @@ impl DepositStore {
         let is_released =
             |hash| depositor.get_file(hash).is_some_and(|found| found.state == FileState::Released);
         for (hash, list) in &self.lists.current {
-            if self.lists.histories[&list.into()].oldest != *hash && is_released(hash) {
+            if self.lists.histories[&list.into()].oldest != *hash
+                && is_released(hash)
+                && !depositor.has_waiting_redirect()
+            {
                 // The next call tries again.
                 let _ = self.sources.library.discard_editions_before(hash);
             }

@@ -102,12 +102,16 @@ pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Forma
 }
 
 fn set_quota(client: &Client, quota_bytes: u64, mut share_downloads: bool) -> Result<()> {
-    if client.get::<MirrorStatus>("mirror")?.quota_bytes == 0 && quota_bytes > 0 {
+    let old_quota_bytes = client.get::<MirrorStatus>("mirror")?.quota_bytes;
+    if old_quota_bytes == 0 && quota_bytes > 0 {
         RISK_NOTICE.into_iter().for_each(print_notice);
         share_downloads = share_downloads || (is_interactive() && prompt_share_downloads()?);
     }
     let change = QuotaChange { mirror_quota_gb: quota_bytes, share_downloads };
     client.call::<IgnoredAny>(Method::PATCH, "settings", &change)?;
+    if old_quota_bytes > 0 && quota_bytes == 0 {
+        print_notice("`share_downloads` is off too.");
+    }
     Ok(())
 }
 

@@ -188,6 +188,74 @@ fn new_key_keeps_the_programme_online_before_and_after_its_release() {
 }
 
 #[test]
+fn episode_after_a_redirect_appears_under_the_stable_link() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    redirect_key(publisher);
+    publisher.write_file("radio/Эфир 4.mp3", &[4]);
+    publisher.expect_success(&["publish", "radio/Эфир 4.mp3", "--at", "now"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 6, 0]);
+    assert_eq!(list_episodes(listener, &link), [1, 2, 3, 4]);
+}
+
+#[test]
+fn episode_that_waits_holds_back_neither_a_redirect_nor_a_withdrawal_after_it() {
+    for is_withdrawn in [false, true] {
+        let [publisher, custodian, listener] = &start_line();
+        let link = release_programme(publisher, custodian);
+        publisher.write_file("radio/Эфир 4.mp3", &[4]);
+        publisher.expect_success(&["publish", "radio/Эфир 4.mp3", "--at", "in 72h"]);
+        redirect_key(publisher);
+        if is_withdrawn {
+            publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+        } else {
+            publisher.expect_success(&["deposit", "release"]);
+        }
+        wait_until(|| {
+            let files = publisher.expect_success(&["deposit", "files"]);
+            files.lines().any(|line| line.contains("released") && line.contains("vesna-redirect"))
+        });
+        wait_until_complete(publisher);
+        let expected_numbers: &[u8] = if is_withdrawn { &[1, 3] } else { &[1, 2, 3] };
+        assert_eq!(list_episodes(listener, &link), expected_numbers);
+    }
+}
+
+#[test]
+fn status_says_when_a_link_behind_the_schedule_starts_to_work() {
+    let [publisher, custodian] = &start_line();
+    start_deposit(publisher, custodian);
+    publisher.expect_success(&["deposit", "schedule", "--daily", "18:00", "--count", "1"]);
+    (1..=3).for_each(|number| _ = publisher.share_file(&format!("{number}.mp3"), &[number]));
+    publisher.expect_success(&CREATE_EDITION);
+    let own = &get_status(publisher)["own"];
+    let expected_unix_s = own["next_release_unix_s"].as_u64().unwrap() + 2 * 24 * 3600;
+    assert_eq!(own["waiting_editions"][0]["release_unix_s"], expected_unix_s);
+    assert!(publisher.expect_success(&["deposit", "status"]).contains("opens nothing until 2"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn custodian_announces_only_the_newest_of_the_editions_that_it_has_released_alone() {
+    let [mut publisher, mut custodian, mut listener] = start_line();
+    let link = release_programme(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "schedule", "--daily", "18:00", "--count", "9"]);
+    let editions = [4, 5].map(|number| {
+        publisher.write_file(&format!("radio/Эфир {number}.mp3"), &[number]);
+        publisher.query_json(&CREATE_EDITION)[0]["link"].as_str().unwrap().to_owned()
+    });
+    wait_for_deposit(&publisher, "complete", [0, 4, 4, 0]);
+    publisher.kill();
+    pass_one_day(&mut custodian, &mut listener);
+    wait_until(|| search_names(&listener).len() == 5);
+    let hits = listener.query_json(&["search", "Серия"]);
+    assert_eq!(hits.len(), 1, "{hits:?}");
+    assert!(editions[1].contains(hits[0]["hash"].as_str().unwrap()));
+    assert_eq!(list_episodes(&listener, &editions[0]), [1, 2, 3, 4]);
+    assert_eq!(list_episodes(&listener, &link), [1, 2, 3, 4, 5]);
+}
+
+#[test]
 fn release_right_after_a_change_of_the_catalog_releases_its_newest_edition() {
     let [publisher, custodian] = &start_line();
     let hashes = [1, 2].map(|number| publisher.share_file(&format!("{number}.mp3"), &[number]));
@@ -202,11 +270,14 @@ fn release_right_after_a_change_of_the_catalog_releases_its_newest_edition() {
     wait_until(|| get_file_state(publisher, edition.as_str().unwrap()) == "released");
 }
 
+/// The listener's clock confirms the custodian's.
 #[cfg(target_os = "linux")]
-fn pass_one_day(custodian: &mut TestNode) {
-    custodian.stop_process();
-    custodian.set_clock_offset(1);
-    custodian.run(&[]);
+fn pass_one_day(custodian: &mut TestNode, listener: &mut TestNode) {
+    for node in [listener, custodian] {
+        node.stop_process();
+        node.set_clock_offset(1);
+        node.run(&[]);
+    }
     // The custodian delays an overdue release by 30 s.
     std::thread::sleep(std::time::Duration::from_secs(30));
 }
@@ -214,7 +285,7 @@ fn pass_one_day(custodian: &mut TestNode) {
 #[cfg(target_os = "linux")]
 #[test]
 fn corrections_and_a_deletion_keep_the_order_of_waiting_episodes_and_their_editions() {
-    let [publisher, mut custodian, listener] = start_line();
+    let [publisher, mut custodian, mut listener] = start_line();
     let link = release_programme(&publisher, &custodian);
     publisher.expect_success(&["deposit", "schedule", "--daily", "18:00", "--count", "1"]);
     for number in 4..=6 {
@@ -228,7 +299,7 @@ fn corrections_and_a_deletion_keep_the_order_of_waiting_episodes_and_their_editi
     publisher.expect_success(&CREATE_EDITION);
     wait_for_deposit(&publisher, "complete", [0, 8, 2, 3]);
 
-    pass_one_day(&mut custodian);
+    pass_one_day(&mut custodian, &mut listener);
     wait_for_deposit(&publisher, "complete", [0, 4, 4, 3]);
     assert_eq!(list_episodes(&listener, &link), [2, 3, 4]);
     assert_eq!(search_names(&listener), ["Эфир 2.mp3", "Эфир 3.mp3", "Эфир 4.mp3"]);
@@ -237,7 +308,7 @@ fn corrections_and_a_deletion_keep_the_order_of_waiting_episodes_and_their_editi
 #[cfg(target_os = "linux")]
 #[test]
 fn correction_takes_no_slot_of_the_daily_count() {
-    let [publisher, mut custodian, listener] = start_line();
+    let [publisher, mut custodian, mut listener] = start_line();
     let link = release_programme(&publisher, &custodian);
     publisher.expect_success(&["deposit", "schedule", "--daily", "18:00", "--count", "1"]);
     publisher.write_file("radio/Эфир 2.mp3", b"corrected");
@@ -247,7 +318,7 @@ fn correction_takes_no_slot_of_the_daily_count() {
     publisher.expect_success(&CREATE_EDITION);
     wait_for_deposit(&publisher, "complete", [0, 6, 3, 1]);
 
-    pass_one_day(&mut custodian);
+    pass_one_day(&mut custodian, &mut listener);
     wait_for_deposit(&publisher, "complete", [0, 2, 5, 1]);
     assert_eq!(list_episodes(&listener, &link), [1, 2, 3, 4]);
     assert_eq!(get_file_state(&publisher, &blake3::hash(b"corrected").to_hex()), "released");

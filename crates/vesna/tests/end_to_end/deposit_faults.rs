@@ -357,9 +357,12 @@ fn overdue_release_waits_for_the_disk() {
 
 #[cfg(target_os = "linux")]
 fn check_overdue_release_without_the_disk(fault: DiskFault) {
-    let [mut publisher, mut custodian, stranger] = start_line();
+    let [mut publisher, mut custodian, mut stranger] = start_line();
     deposit_episodes(&publisher, &custodian);
     publisher.kill();
+    stranger.stop_process();
+    stranger.set_clock_offset(7);
+    stranger.run(&[]);
     custodian.set_clock_offset(7);
     // This is longer than the delay of an overdue release, which has no other visible end.
     run_without_deposit_disk(&mut custodian, fault, || {
@@ -455,6 +458,26 @@ fn custodian_that_has_lost_its_database_still_reads_an_only_copy() {
     assert_eq!(count_stored_files(&custodian), 2);
     assert_eq!(get_status(&custodian)["stored"][0]["quota_bytes"], 500_000_000);
     expect_refused_stop(&publisher, "missing");
+}
+
+#[test]
+fn custodian_with_an_older_database_serves_no_file_that_was_hidden_since() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.share_file("Эфир 1.mp3", b"first");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    custodian.stop_process();
+    let old_content = custodian.read_file("data/state.vesna");
+    custodian.run(&[]);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 2.mp3")).unwrap();
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 1]);
+    publisher.kill();
+    custodian.stop_process();
+    custodian.write_file("data/state.vesna", &old_content);
+    custodian.run(&[]);
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
 }
 
 #[test]

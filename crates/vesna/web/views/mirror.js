@@ -14,7 +14,9 @@ import {
   createForm,
   createInput,
   createNotice,
+  describeError,
   setButtonLabel,
+  showToast,
 } from "../lib/widgets.js";
 import { ImportSection } from "./mirror-import.js";
 
@@ -66,6 +68,9 @@ export const mirror = new Resource(
   },
 );
 
+/** Whether a change waits for the lookup of its catalog. Closing its dialog does not cancel it. */
+let isFindingCatalog = false;
+
 /** The mirror's part of the settings view. */
 export class MirrorCard {
   #summary = createElement("p", { className: "muted" });
@@ -115,6 +120,8 @@ export function openMirrorDialog() {
   const followedLink = mirror.value?.catalog?.link ?? "";
   const link = createInput({ value: followedLink });
   const shareDownloads = createInput({ type: "checkbox" });
+  const progress = createElement("p", { role: "status", hidden: true });
+  setText(progress, translate("mirror.finding"));
   const dialog = new Dialog(translate("mirror.title"));
   dialog.show(
     createForm({
@@ -125,17 +132,26 @@ export function openMirrorDialog() {
         createField("mirror.link", link, { hint: "mirror.linkHint" }),
         quotaGigabytes === 0 &&
           createField("mirror.shareDownloads", shareDownloads, { hint: "settings.shareHint" }),
+        progress,
       ],
       submitLabel: "mirror.agree",
       async onSubmit() {
         const gigabytes = parseQuota(quota.value);
         if (followedLink && !link.value.trim()) throw new ApiError("catalog_link_required");
         const isNewLink = link.value.trim() && link.value !== followedLink;
-        await setQuota(
-          gigabytes,
-          shareDownloads.checked || undefined,
-          isNewLink ? link.value : undefined,
-        );
+        progress.hidden = !isNewLink;
+        try {
+          await setQuota(
+            gigabytes,
+            shareDownloads.checked || undefined,
+            isNewLink ? link.value : undefined,
+          );
+        } catch (error) {
+          if (!dialog.signal.aborted) throw error;
+          showToast(...describeError(error));
+        } finally {
+          progress.hidden = true;
+        }
         dialog.close();
       },
     }),
@@ -170,10 +186,16 @@ function confirmTurnOff() {
  */
 async function setQuota(gigabytes, shareDownloads, link) {
   const settings = { mirror_quota_gb: gigabytes, share_downloads: shareDownloads };
-  if (link) await sendRequest("POST", "/api/mirror/follow", { link, settings });
-  else await sendRequest("PATCH", "/api/settings", settings);
-  document.dispatchEvent(new Event(MIRROR_CHANGE_EVENT));
+  isFindingCatalog = Boolean(link);
   mirror.refresh();
+  try {
+    if (link) await sendRequest("POST", "/api/mirror/follow", { link, settings });
+    else await sendRequest("PATCH", "/api/settings", settings);
+    document.dispatchEvent(new Event(MIRROR_CHANGE_EVENT));
+  } finally {
+    isFindingCatalog = false;
+    mirror.refresh();
+  }
 }
 
 /**
@@ -198,6 +220,7 @@ function hasUnlistedCopies({ unlisted_count, catalog }) {
 /** @param {MirrorStatus} status */
 function describeStatus(status) {
   const { quota_bytes, capacity_bytes, missing_count, unlisted_count } = status;
+  if (isFindingCatalog) return translate("mirror.finding");
   if (quota_bytes === 0) return translate("mirror.off");
   if (status.load_failure) return translate("mirror.loadFailure");
   if (status.write_failure) return translate("mirror.writeFailure");

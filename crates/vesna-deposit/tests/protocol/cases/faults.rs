@@ -9,7 +9,7 @@ use crate::network::{DAY_S, DEPOSITOR, Network, get_link};
 
 impl Network {
     /// Returns a network whose backlog of one recording is released.
-    fn with_released_backlog() -> (Self, ContentHash) {
+    pub(super) fn with_released_backlog() -> (Self, ContentHash) {
         let mut network = Self::with_backlog();
         let hash = network.add_recording("a", 100);
         network.run_for(20.0);
@@ -17,14 +17,14 @@ impl Network {
         (network, hash)
     }
 
-    fn restart_and_connect(&mut self, index: usize) {
+    pub(super) fn restart_and_connect(&mut self, index: usize) {
         self.restart_node(index);
         self.set_connected(CUSTODIAN, true);
     }
 
     /// Runs to the first event after which `condition` holds.
     #[track_caller]
-    fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+    pub(super) fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
         let deadline = self.now + std::time::Duration::from_secs(600);
         while !condition(self) {
             assert!(self.run_step(deadline), "the condition is false after 600 s");
@@ -126,19 +126,28 @@ fn return_to_a_custodian_that_missed_the_end_releases_no_waiting_file() {
 }
 
 #[test]
-fn backlog_that_fits_late_releases_no_later_file() {
-    let mut network = Network::with_backlog();
-    network.accept_deposit(CUSTODIAN, 10 * CHUNK_LEN as u64);
-    let small = network.add_recording("small", 100);
-    let large = network.add_recording("large", 30 * CHUNK_LEN);
-    network.run_for(60.0);
-    network.assert_served(&[small]);
-    let later = network.add_recording("later", 100);
-    network.run_for(60.0);
-    network.accept_deposit(CUSTODIAN, u64::MAX);
-    network.run_for(60.0);
-    assert!(network.has_copy(&large) && network.has_copy(&later));
-    assert!(!network.nodes[CUSTODIAN].disk.served.contains_key(&later));
+fn backlog_that_fits_late_is_released_together_and_without_a_later_file() {
+    for is_disk_full in [false, true] {
+        let mut network = Network::with_backlog();
+        let small = network.add_recording("small", 100);
+        let large = network.add_recording("large", 600 * CHUNK_LEN);
+        let last = network.add_recording("last", 30 * CHUNK_LEN);
+        if is_disk_full {
+            network.run_until(|network| network.has_copy(&small));
+            network.nodes[CUSTODIAN].disk.has_only_reserve = true;
+        } else {
+            network.accept_deposit(CUSTODIAN, 10 * CHUNK_LEN as u64);
+        }
+        network.run_for(200.0);
+        network.assert_served(&[]);
+        network.nodes[CUSTODIAN].disk.has_only_reserve = false;
+        network.accept_deposit(CUSTODIAN, u64::MAX);
+        network.run_for(200.0);
+        let later = network.add_recording("later", 100);
+        network.run_for(60.0);
+        assert!(network.has_copy(&later));
+        network.assert_served(&[small, large, last]);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::*;
 
 impl Network {
     /// Adds a recording that is to be released in `delay_s`.
-    fn add_timed_recording(&mut self, path: &str, delay_s: i64) -> ContentHash {
+    pub(super) fn add_timed_recording(&mut self, path: &str, delay_s: i64) -> ContentHash {
         let unix_s = self.get_unix_time(CUSTODIAN) + delay_s as u64;
         let hash = self.library_mut().add_file(FileKind::Recording, path, 100, &[]);
         self.library_mut().release_times.insert(hash, unix_s);

@@ -18,7 +18,7 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
         rows.push(("Can be asked", status.candidates.join(", ") + "; see `vesna deposit request`"));
     }
     rows.extend(status.former_custodians.iter().map(|name| {
-        ("Former", format!("{name} deletes your earlier deposit when you are both online"))
+        ("Former", format!("{name} deletes your earlier deposit when you are both online, and may offer it until then, even what you withdraw"))
     }));
     rows.extend(status.former_custodians_with_unknown_files.iter().map(|name| {
         let advice = "see `vesna deposit files`, `recover` and `withdraw`";
@@ -137,6 +137,16 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
             format!("{files}, released only at the times in `vesna publish --list`"),
         ));
     }
+    rows.extend(own.waiting_editions.iter().filter_map(|edition| {
+        let time = jiff::Timestamp::from_second(edition.release_unix_s.try_into().ok()?).ok()?;
+        let (title, time) = (&edition.title, time.strftime("%Y-%m-%d %H:%M UTC"));
+        let note = if edition.is_first {
+            format!("\"{title}\" opens nothing until {time}, or until `vesna deposit release`")
+        } else {
+            format!("\"{title}\" gets its next edition on {time}")
+        };
+        Some(("Link", note))
+    }));
     if let Some((used_bytes, quota_bytes)) = progress.used_bytes.zip(progress.quota_bytes) {
         rows.push((
             "Quota",
@@ -149,7 +159,8 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
     }
     if progress.withdrawal_count > 0 {
         let files = format_count(progress.withdrawal_count as u64, "file");
-        rows.push(("Withdrawn", format!("{files}, which the custodian has not deleted yet")));
+        let which = "which the custodian has not deleted yet, or a former one still offers";
+        rows.push(("Withdrawn", format!("{files}, {which}")));
     }
     if progress.pending_change_count > 0 {
         let files = format_count(progress.pending_change_count as u64, "file");

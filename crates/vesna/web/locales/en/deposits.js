@@ -54,6 +54,10 @@ export const DEPOSITS = {
     "Cover traffic hides the end of the transfer for some hours. Leave Vesna running.",
   "deposit.backlog": "All are released together, once the custodian has them.",
   "deposit.nextRelease": "Next release: {time}. Files in it, at most: {count}.",
+  "deposit.firstEdition": "The link of “{title}” opens nothing until {time}.",
+  "deposit.nextEdition": "Next edition of “{title}”: {time}.",
+  "deposit.notArrived":
+    "Your changes have not reached the custodian. Until they do, it still sends what you have withdrawn, and releases a cancelled episode at its time. Keep Vesna running until this notice is gone.",
   "deposit.quota": "Space used: {used} of {quota}",
   "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
   "deposit.pendingChanges": "Not yet withheld, renamed or released by the custodian: {count}",

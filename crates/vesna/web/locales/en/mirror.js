@@ -15,7 +15,10 @@ export const MIRROR = {
   "mirror.change": "Change the space or the catalog",
   "mirror.turnOff": "Turn off",
   "mirror.turnOffTitle": "Turn off the mirror?",
-  "mirror.turnOffText": "All of its copies are deleted. Your own files stay.",
+  "mirror.turnOffText":
+    "All of its copies are deleted, and “Share what I download” is turned off too. Your own files stay.",
+  "mirror.finding":
+    "The mirror is starting: Vesna is looking for the catalog, which can take 20 seconds. Closing the dialog does not cancel that.",
   "mirror.off": "The mirror is off.",
   "mirror.loading": "The mirror is starting.",
   "mirror.usage": {

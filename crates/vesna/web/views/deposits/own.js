@@ -17,6 +17,7 @@ import { changeDeposits, deposits } from "./state.js";
 /** The deposit's part of the library view. */
 export class DepositCard {
   #summary = createElement("p", {});
+  #pendingNotice = createNotice(translate("deposit.notArrived"));
   #facts = createElement("ul", { className: "notes" });
   #requestButton = createButton("deposit.request", openRequestDialog);
   #withdrawButton = createButton("deposit.withdraw", confirmMissingFilesWithdrawal);
@@ -32,6 +33,7 @@ export class DepositCard {
     { className: "card stack", hidden: true },
     createElement("h2", {}, translate("deposit.title")),
     this.#summary,
+    this.#pendingNotice,
     this.#facts,
     createBox(
       "cluster",
@@ -66,6 +68,7 @@ export class DepositCard {
     this.element.hidden = !own && candidates.length + facts.length === 0;
     setText(this.#summary, own ? describeState(own) : describeRisk(status));
     setChildren(this.#facts, ...facts.map((fact) => fact && createElement("li", {}, fact)));
+    this.#pendingNotice.hidden = !hasUndeliveredChanges(own);
     this.#facts.hidden = facts.length === 0;
     setButtonLabel(this.#requestButton, own ? "deposit.change" : "deposit.request");
     this.#requestButton.classList.toggle("primary", !own);
@@ -95,6 +98,23 @@ export function createServingNotice(signal) {
   }, signal);
   deposits.refresh();
   return element;
+}
+
+/**
+ * Warns while a withdrawal cannot reach the custodian.
+ * @param {AbortSignal} signal
+ */
+export function createWithdrawalNotice(signal) {
+  const element = createNotice(translate("deposit.notArrived"));
+  element.hidden = true;
+  deposits.subscribe(({ own }) => (element.hidden = !hasUndeliveredChanges(own)), signal);
+  return element;
+}
+
+/** @param {OwnDeposit | null} own */
+function hasUndeliveredChanges(own) {
+  if (!own || own.state === "sending") return false;
+  return own.withdrawal_count + own.pending_change_count > 0;
 }
 
 function askAgain() {
@@ -144,6 +164,12 @@ function listFacts(own) {
         sent: formatSize(own.sent_bytes),
       }),
     translate(own.has_backlog ? "deposit.backlog" : "deposit.nextRelease", release),
+    ...own.waiting_editions.map(({ title, release_unix_s, is_first }) =>
+      translate(is_first ? "deposit.firstEdition" : "deposit.nextEdition", {
+        title: sanitizeText(title),
+        time: formatDate(release_unix_s),
+      }),
+    ),
     own.timed_count > 0 && translate("publish.timed", { count: own.timed_count }),
     own.quota_bytes !== null && translate("deposit.quota", quota),
     own.withdrawal_count > 0 && translate("deposit.withdrawals", { count: own.withdrawal_count }),

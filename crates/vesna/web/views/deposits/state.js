@@ -2,7 +2,7 @@
 
 import { sendRequest } from "../../lib/api.js";
 import { Resource, status } from "../../lib/resources.js";
-import { outdatedEntries } from "../library/state.js";
+import { LIBRARY_CHANGE_EVENT, outdatedEntries } from "../library/state.js";
 
 /**
  * @typedef {"not_entry" | "offline" | "outdated" | "unanswered" | "sending" | "complete"
@@ -25,6 +25,7 @@ import { outdatedEntries } from "../library/state.js";
  * @property {FileTotals} withheld
  * @property {FileTotals} withdrawn
  * @property {string[]} catalog_blocking_hashes
+ * @property {{ title: string, release_unix_s: number, is_first: boolean }[]} waiting_editions
  * @property {number} sent_bytes
  * @property {number} timed_count
  * @property {number} withdrawal_count
@@ -69,6 +70,7 @@ export const deposits = new Resource(
   () => sendRequest("GET", "/api/deposits"),
   ({ own }) => (own?.state === "sending" ? ACTIVE_INTERVAL_MS : IDLE_INTERVAL_MS),
 );
+document.addEventListener(LIBRARY_CHANGE_EVENT, () => deposits.refresh());
 
 /**
  * @param {"POST" | "PUT" | "DELETE"} method

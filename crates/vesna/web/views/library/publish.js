@@ -13,6 +13,7 @@ import {
   createNotice,
   createRowElement,
 } from "../../lib/widgets.js";
+import { createWithdrawalNotice } from "../deposits/own.js";
 import { isWithin, refreshLibrary } from "./state.js";
 
 /** @import { Omission, OwnCollection } from "./state.js" */
@@ -42,6 +43,7 @@ function formatTime(unixSeconds) {
 export async function openPublishDialog({ path: directory }) {
   const dialog = new Dialog(translate("publish.title"));
   const getName = (/** @type {string} */ path) => sanitizeText(path.slice(directory.length + 1));
+  const withdrawalNotice = createWithdrawalNotice(dialog.signal);
 
   async function showForm() {
     const query = new URLSearchParams({ path: directory, limit: String(MAX_CHOICE_COUNT) });
@@ -75,6 +77,7 @@ export async function openPublishDialog({ path: directory }) {
               }),
           }),
       rows.length > 0 && createElement("ul", { className: "list" }, ...rows),
+      withdrawalNotice,
     );
   }
 

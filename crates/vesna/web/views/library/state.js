@@ -72,7 +72,10 @@ export const library = new Resource(
   () => POLL_INTERVAL_MS,
 );
 
+export const LIBRARY_CHANGE_EVENT = "librarychange";
+
 export function refreshLibrary() {
+  document.dispatchEvent(new Event(LIBRARY_CHANGE_EVENT));
   library.refresh();
   outdatedEntries.refresh();
   downloads.refresh();
