@@ -12,7 +12,10 @@ before(async () => {
   [publisher, custodian] = await createLine(2);
   await custodian.runCommand("mirror", "quota", "1");
   await publisher.runCommand("deposit", "request", "Boris");
-  await waitUntil(async () => (await custodian.sendRequest("GET", "deposits")).requests.length > 0);
+  await waitUntil(
+    "the request arrives",
+    async () => (await custodian.sendRequest("GET", "deposits")).requests.length > 0,
+  );
   await custodian.runCommand("deposit", "accept", "Anna", "--quota-gb", "1");
 });
 after(() => Promise.all([publisher, custodian].map((node) => node.destroy())));
@@ -23,19 +26,25 @@ async function getDeposit() {
 
 test("a cancelled episode that the offline custodian still has is reported without a poll", async () => {
   await publisher.shareFiles({ "Эфир 1.wav": createWave(1) });
-  await waitUntil(async () => (await getDeposit()).released.file_count === 1);
-  await publisher.writeFiles({ "Эфир 2.wav": createWave(2) });
-  const [{ path }] = (await publisher.sendRequest("GET", "library")).files;
-  await publisher.runCommand("publish", path.replace("Эфир 1", "Эфир 2"), "--at", "in 72h");
-  await waitUntil(async () => (await getDeposit()).waiting.file_count === 2);
+  await waitUntil(
+    "the backlog is released",
+    async () => (await getDeposit()).released.file_count === 1,
+  );
+  const directory = await publisher.writeFiles({ "Эфир 2.wav": createWave(2) });
+  await publisher.runCommand("publish", `${directory}/Эфир 2.wav`, "--at", "in 72h", "--title", "Эфир");
+  await waitUntil(
+    "the episode is stored",
+    async () => (await getDeposit()).waiting.file_count === 2,
+  );
   await custodian.stop();
-  await waitUntil(async () => (await getDeposit()).state === "offline");
+  await waitUntil("the custodian is offline", async () => (await getDeposit()).state === "offline");
 
   // The deposit's poll, every 5 s, never fires.
   const prepare = (page) =>
     page.addInitScript(() => {
       const setTimer = globalThis.setTimeout;
-      globalThis.setTimeout = (callback, delayMs) => (delayMs === 5000 ? 0 : setTimer(callback, delayMs));
+      globalThis.setTimeout = (callback, delayMs) =>
+        delayMs === 5000 ? 0 : setTimer(callback, delayMs);
     });
   const page = await openPage(publisher, { prepare });
   await openView(page, "library");

@@ -41,7 +41,10 @@ test("the mirror needs a quota and consent, and turning it off needs confirmatio
     page.getByRole("checkbox", { name: "Share what I download", checked });
   await findShareCheckbox(true).waitFor();
   await clickButton(page, "Turn off");
-  assert.match(await page.getByRole("dialog").innerText(), /“Share what I download” is turned off too. Your own files stay/);
+  assert.match(
+    await page.getByRole("dialog").innerText(),
+    /“Share what I download” is turned off too. Your own files stay/,
+  );
   await clickButton(page.getByRole("dialog"), "Turn off");
   await page.getByText("The mirror is off.").waitFor();
   await findShareCheckbox(false).waitFor();

@@ -348,7 +348,8 @@ impl Depositor {
         index: usize,
     ) -> Option<(&'a mut Deposit, Context<'a, S>)> {
         let read = self.get_next_read(index);
-        let deposit = &mut self.deposits[index];
+        let (earlier, rest) = self.deposits.split_at_mut(index);
+        let deposit = &mut rest[0];
         let link = deposit.replica.header.custodian.link();
         let connection = self.connections.get(&link)?;
         let context = Context {
@@ -359,6 +360,8 @@ impl Depositor {
             is_entry: self.entries.contains(&link),
             is_metered: self.is_metered || connection.is_metered,
             read,
+            current: earlier.first().map(|it| &it.replica).filter(|replica| !replica.is_closed()),
+            is_latest: index == 0,
         };
         Some((deposit, context))
     }

@@ -1,8 +1,10 @@
 //! Empties a closed deposit: a file leaves its manifest after the local copy was hashed in full.
+//!
+//! A pin announces the deletion of the local copy, so a pinned file also waits for the new custodian.
 
 use std::ops::Bound;
 
-use vesna_proto::tree;
+use vesna_proto::{ContentHash, tree};
 
 use super::replica::{Presence, Replica};
 use crate::DepositorStorage;
@@ -22,6 +24,8 @@ pub(super) struct Verifier {
     /// [`Replica::change_count`] at the start of the pass.
     started_at: Option<u64>,
     is_finished: bool,
+    /// The intact files that the pass has left, since the current custodian lacks them.
+    deferred_hashes: Vec<ContentHash>,
 }
 
 impl Verifier {
@@ -29,8 +33,25 @@ impl Verifier {
         self.is_finished && self.started_at == Some(replica.change_count)
     }
 
+    /// Returns whether the finished pass has left files. Starts another once `current` has them all.
+    pub(super) fn poll_deferred_files(&mut self, current: Option<&Replica>) -> bool {
+        if self.deferred_hashes.is_empty() {
+            return false;
+        }
+        while self.deferred_hashes.pop_if(|hash| !lacks_pinned_file(current, hash)).is_some() {}
+        if self.deferred_hashes.is_empty() {
+            *self = Self::default();
+        }
+        self.is_finished
+    }
+
     /// Continues the pass for a bounded time.
-    pub(super) fn run_step(&mut self, replica: &mut Replica, storage: &mut impl DepositorStorage) {
+    pub(super) fn run_step(
+        &mut self,
+        replica: &mut Replica,
+        current: Option<&Replica>,
+        storage: &mut impl DepositorStorage,
+    ) {
         if self.is_finished || self.started_at.is_none() {
             *self = Self { started_at: Some(replica.change_count), ..Self::default() };
         }
@@ -58,11 +79,19 @@ impl Verifier {
                     index += 1;
                     chunk_count += 1;
                 }
-                if is_intact || !may_be_stored {
+                if is_intact && may_be_stored && lacks_pinned_file(current, &hash) {
+                    self.deferred_hashes.push(hash);
+                } else if is_intact || !may_be_stored {
                     replica.put_tombstone(key, Cause::Ended);
                 }
             }
             self.cursor = Some(key);
         }
     }
+}
+
+fn lacks_pinned_file(current: Option<&Replica>, hash: &ContentHash) -> bool {
+    current.and_then(|replica| replica.find_slot(hash)).is_some_and(|slot| {
+        slot.entry().is_some_and(|entry| entry.is_pinned()) && !slot.record.get_status().is_stored
+    })
 }

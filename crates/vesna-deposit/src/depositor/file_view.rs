@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use super::replica::{Claim, Presence, Replica, Slot, Standing};
-use crate::manifest::{ManifestEntry, Phase, Timing};
+use crate::manifest::{ManifestEntry, Phase, Timing, Visibility};
 use crate::{DepositorStorage, LibraryState, Schedule};
 
 /// How far a file has come.
@@ -177,9 +177,16 @@ impl Replica {
         editions.into_iter().map(describe_edition).collect()
     }
 
-    /// Returns whether the library lacks the file of `slot`, and the custodian may have it.
+    /// Returns whether the library lacks the file of `slot`, and the custodian may have it. A pinned
+    /// file that has never arrived counts too, so that its loss is reported.
     pub(super) fn is_only_copy(&self, slot: &Slot) -> bool {
-        slot.presence == Presence::Absent && (slot.record.was_stored || self.is_stored(slot))
+        let is_lost_pin = |entry: &ManifestEntry| {
+            entry.is_pinned() && entry.visibility == Visibility::Missing && !self.is_closed()
+        };
+        slot.presence == Presence::Absent
+            && (slot.record.was_stored
+                || self.is_stored(slot)
+                || slot.entry().is_some_and(is_lost_pin))
     }
 
     /// Returns the files that either side has. A shard is as missing as its catalog.

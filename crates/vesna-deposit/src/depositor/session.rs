@@ -42,6 +42,10 @@ pub(super) struct Context<'a, S> {
     pub(super) is_metered: bool,
     /// The chunk to read back from this custodian.
     pub(super) read: Option<(ContentHash, u32)>,
+    /// For a former custodian, the deposit of the current one.
+    pub(super) current: Option<&'a Replica>,
+    /// Whether no other deposit is open, or was closed after this one.
+    pub(super) is_latest: bool,
 }
 
 /// The request in flight, with what its response confirms.
@@ -376,10 +380,14 @@ impl Session {
         if replica.entry_count == 0 && replica.claims.is_empty() {
             return Some((Request::End, Pending::End));
         }
+        if self.verifier.is_finished(replica) && self.verifier.poll_deferred_files(context.current)
+        {
+            return None;
+        }
         if self.verifier.is_finished(replica) {
             replica.header.standing = Standing::Retained;
         } else if self.poll_at.is_none() {
-            self.verifier.run_step(replica, context.storage);
+            self.verifier.run_step(replica, context.current, context.storage);
             self.poll_at = Some(context.now + VERIFICATION_PAUSE);
         }
         self.build_update(replica, context, Priority::Tombstone)
@@ -482,6 +490,10 @@ impl Session {
             return self.fail(context.now, Refusal::InvalidRequest);
         }
         self.report = Some(report);
+        if context.is_latest && version.head.is_some_and(|it| is_reopened(replica, it.head)) {
+            replica.header.phase = Phase::Scheduled;
+            replica.header.standing = Standing::Accepted;
+        }
         if replica.header.standing != Standing::Retained {
             replica.header.standing = Standing::Accepted;
         }
@@ -579,6 +591,18 @@ impl Session {
         self.refusal = Some(refusal);
         self.retry_at.get_or_insert(now + RETRY_INTERVAL);
     }
+}
+
+/// Returns whether `replica` is from a backup that has the confirmed end of its deposit, and `head`
+/// is from a later state that has chosen the same custodian again.
+fn is_reopened(replica: &Replica, head: Head) -> bool {
+    let header = &replica.header;
+    replica.is_closed()
+        && header.is_list_lost
+        && (header.standing == Standing::Deleted
+            || header.confirmed_settings.is_some_and(|it| it.phase == Phase::Closed))
+        && head.generation > header.generation
+        && head.settings.phase != Phase::Closed
 }
 
 /// Takes over what a later state of the depositor has set, unless this one has an unconfirmed change.

@@ -308,6 +308,8 @@ impl Model {
         if self.network.run_command(|it, disk| it.set_pinned(disk, &hash, is_pinned)).unwrap() {
             self.history.push(format!("pin {}: {is_pinned}", self.get_name(&hash)));
             self.get_expectation(&hash).is_pinned = is_pinned;
+            // A file that no custodian has had is listed only while it is pinned.
+            self.missing_hashes.remove(&hash);
         }
     }
 

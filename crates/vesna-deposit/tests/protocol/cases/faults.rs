@@ -361,3 +361,47 @@ fn only_copy_stays_missing_while_the_custodian_does_not_know_the_deposit() {
     network.run_command(|it, disk| it.remove_files(disk, &[hash])).unwrap();
     network.set_custodian(None).unwrap();
 }
+
+#[test]
+fn former_custodian_keeps_a_pinned_file_until_the_new_one_has_it() {
+    for is_deleted in [false, true] {
+        let (mut network, hash) = Network::with_released_backlog();
+        network.run_command(|it, disk| it.set_pinned(disk, &hash, true)).unwrap();
+        network.set_custodian(Some(2)).unwrap();
+        network.run_for(60.0);
+        assert!(network.has_copy(&hash));
+        if is_deleted {
+            network.set_condition(hash, Condition::Deleted);
+        }
+        network.accept_deposit(2, u64::MAX);
+        network.set_connected(2, true);
+        network.run_for(60.0);
+        assert_eq!(network.has_copy(&hash), is_deleted);
+        assert_eq!(network.depositor().get_progress().missing.file_count, u64::from(is_deleted));
+    }
+}
+
+#[test]
+fn backup_of_an_ended_deposit_does_not_end_a_later_one_at_the_same_custodian() {
+    let (mut network, hash) = Network::with_released_backlog();
+    network.set_custodian(None).unwrap();
+    network.run_for(20.0);
+    let mut backup = network.library().depositor.clone();
+    backup.header.prepare_restore();
+    network.set_custodian(Some(CUSTODIAN)).unwrap();
+    network.accept_deposit(CUSTODIAN, u64::MAX);
+    network.run_for(20.0);
+    network.run_command(|it, disk| it.set_pinned(disk, &hash, true)).unwrap();
+    network.set_condition(hash, Condition::Deleted);
+    network.add_recording("waiting", 100);
+    network.run_for(20.0);
+
+    backup.decisions = network.library().depositor.decisions.clone();
+    network.library_mut().depositor = backup;
+    network.restart_and_connect(DEPOSITOR);
+    network.run_for(20.0);
+    network.assert_served(&[hash]);
+    network.set_custodian(Some(CUSTODIAN)).unwrap();
+    network.run_for(20.0);
+    network.assert_served(&[hash]);
+}
