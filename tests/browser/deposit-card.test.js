@@ -31,7 +31,14 @@ test("a cancelled episode that the offline custodian still has is reported witho
     async () => (await getDeposit()).released.file_count === 1,
   );
   const directory = await publisher.writeFiles({ "Эфир 2.wav": createWave(2) });
-  await publisher.runCommand("publish", `${directory}/Эфир 2.wav`, "--at", "in 72h", "--title", "Эфир");
+  await publisher.runCommand(
+    "publish",
+    `${directory}/Эфир 2.wav`,
+    "--at",
+    "in 72h",
+    "--title",
+    "Эфир",
+  );
   await waitUntil(
     "the episode is stored",
     async () => (await getDeposit()).waiting.file_count === 2,

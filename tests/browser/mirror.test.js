@@ -126,7 +126,8 @@ test("a new catalog and its quota are one request", async () => {
 
 test("a mirror that waits for its catalog is shown as starting, and so is its failure", async () => {
   await node.runCommand("mirror", "quota", "0");
-  const { promise: lookup, resolve: endLookup } = Promise.withResolvers();
+  let endLookup;
+  const lookup = new Promise((resolve) => (endLookup = resolve));
   const holdRequest = (route) => lookup.then(() => route.continue());
   const prepare = (page) => page.route("**/api/mirror/follow", holdRequest);
   const page = await openPage(node, { prepare });

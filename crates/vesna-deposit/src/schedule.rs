@@ -93,7 +93,7 @@ impl ClockReading {
 pub(crate) struct ReleaseClock {
     /// The own clock's period at the last batch or since, unless the current schedule has had no reading.
     period: Option<u64>,
-    /// The same for the friends' clock. Release 0.3.0 stored none.
+    /// The same for the friends' clock. Until its first reading, `period` stands for it.
     #[serde(default)]
     network_period: Option<u64>,
     /// The last periods that have had their batch, the oldest first.
@@ -110,7 +110,13 @@ impl ReleaseClock {
     /// Records `reading`, after which no batch is due. A clock that has crossed a release time
     /// alone stays due, until the other has crossed one too.
     pub(crate) fn record_reading(&mut self, schedule: Schedule, reading: ClockReading) {
-        let Some([period, network_period]) = reading.get_periods(schedule) else { return };
+        let Some([period, network_period]) = reading.get_periods(schedule) else {
+            if self.period.is_none() {
+                self.period = Some(schedule.get_next_time(reading.own_unix_s));
+                self.used_periods.extend(self.period);
+            }
+            return;
+        };
         let [is_own_due, is_network_due] = self.compare_periods([period, network_period]);
         let has_batch = self.period.is_none() || (is_own_due && is_network_due);
         if has_batch {
@@ -119,8 +125,7 @@ impl ReleaseClock {
         if self.used_periods.len() > USED_TIME_COUNT {
             self.used_periods.pop_front();
         }
-        self.network_period = self.network_period.or(self.period);
-        if has_batch || !is_network_due {
+        if has_batch || !is_network_due || self.network_period.is_none() {
             self.network_period = Some(network_period);
         }
         if has_batch || !is_own_due {

@@ -25,6 +25,11 @@ use crate::{Changeset, CopyDescription, CopyStore, DataDirectory, platform};
 /// The bytes that deposits leave free for the user. A mirror leaves more, and so stops first.
 const RESERVED_SPACE: u64 = 256 << 20;
 
+/// The high bits of a copy's `owner_data` whose low bits are a generation. Releases before 0.3.0
+/// stored a serial there, which is small or the maximum.
+const GENERATION_PREFIX: u64 = 0x6869 << 48;
+const GENERATION_MASK: u64 = (1 << 48) - 1;
+
 /// What each open deposit's directory was when its copies were last listed.
 pub(super) type DirectoryVersions = BTreeMap<DepositId, DirectoryVersion>;
 
@@ -134,7 +139,10 @@ impl CustodianStorage for DepositStore {
         for copy in store.list_copies() {
             if copy.state != CopyState::Partial {
                 store.set_offer(&copy.file.hash, None);
-                files.push(OpenCopy { file: copy.file, hidden_generation: copy.owner_data });
+                let is_marked = copy.owner_data & !GENERATION_MASK == GENERATION_PREFIX;
+                let hidden_generation =
+                    if is_marked { copy.owner_data & GENERATION_MASK } else { 0 };
+                files.push(OpenCopy { file: copy.file, hidden_generation });
             }
         }
         Ok(files)
@@ -149,8 +157,8 @@ impl CustodianStorage for DepositStore {
         let store = self.find_mounted_store(id)?;
         let copies = hashes.iter().filter_map(|hash| store.get_description(hash));
         let copies = copies.filter(|copy| copy.state != CopyState::Partial);
-        let mark_copy =
-            |copy| CopyDescription { state: CopyState::Hidden, owner_data: generation, ..copy };
+        let owner_data = GENERATION_PREFIX | generation.min(GENERATION_MASK);
+        let mark_copy = |copy| CopyDescription { state: CopyState::Hidden, owner_data, ..copy };
         store.commit_copies(&Vec::from_iter(copies.map(mark_copy)))
     }
 

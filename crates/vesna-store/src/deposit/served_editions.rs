@@ -13,11 +13,13 @@ use crate::{Announcement, CopyStore};
 /// The name and the title tag of an edition, which are the same for each edition of a stable link.
 type LinkKey = (String, String);
 
+/// The description and the directory tag of each edition of a link, by serial and hash.
+type Editions = BTreeMap<(u64, ContentHash), (FileInfo, u64)>;
+
 #[derive(Default)]
 pub(super) struct ServedEditions {
     positions: HashMap<ContentHash, (LinkKey, u64)>,
-    /// The description and the directory tag of each edition of a link, by serial and hash.
-    links: HashMap<LinkKey, BTreeMap<(u64, ContentHash), (FileInfo, u64)>>,
+    links: HashMap<LinkKey, Editions>,
 }
 
 impl ServedEditions {

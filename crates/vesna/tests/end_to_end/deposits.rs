@@ -350,6 +350,8 @@ fn two_deposits_share_the_mirrors_quota_and_neither_changes_the_other() {
     second.expect_success(&["deposit", "request", "previous"]);
     wait_until(|| get_status(custodian)["requests"] == json!(["next"]));
     custodian.expect_success(&["deposit", "accept", "next", "--quota-gb", "0.001"]);
+    wait_for_deposit(second, "quota_exceeded", [1, 1, 0, 0]);
+    second.expect_success(&["deposit", "release"]);
     wait_for_deposit(second, "quota_exceeded", [1, 0, 1, 0]);
     assert!(!second.expect_success(&["deposit", "files"]).contains("Эфир 1"));
 
