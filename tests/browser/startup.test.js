@@ -115,7 +115,7 @@ test("set-up restores a backup, and refuses a wrong passphrase or another file",
   await clickButton(page, "Restore a backup");
   const backup = Buffer.from(content, "hex");
   for (const [buffer, passphrase, expected] of [
-    [Buffer.alloc(2_000_000), PASSPHRASE, "“backup.bin” is damaged."],
+    [Buffer.alloc(2_000_000), PASSPHRASE, "“backup.bin” is not a backup of Vesna."],
     [backup, "wrong", "The passphrase is wrong."],
     [backup, PASSPHRASE, "Friends from your backup are not contacted"],
   ]) {

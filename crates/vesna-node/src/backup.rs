@@ -1,16 +1,17 @@
 //! An identity, its friends, its settings and its publishing key as one encrypted file.
 //!
 //! A backup cannot know whom the user removed after it was made. So an import contacts no friend
-//! until the user has confirmed that friend, and drops the open invites.
+//! until the user has confirmed that friend, and drops the open invites. Where it replaces a state
+//! that can be read, it keeps that state's keys and restrictions too.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::mirror::MirrorState;
+use vesna_store::deposit_tables::restore::{CopyBackup, PublisherBackup, Replacement, StateReader};
 use vesna_store::{
-    DataDirectory, DepositBackup, DetachedDocument, DownloadInventory, IDENTITY_FORMAT,
-    LibraryBackup, PUBLISHERS, SealedSnapshot,
+    DataDirectory, DepositBackup, DownloadInventory, IDENTITY_FORMAT, LibraryBackup, PublisherKey,
 };
 use zeroize::Zeroizing;
 
@@ -21,15 +22,15 @@ use crate::error::system::SystemError;
 use crate::friends::format::StoredFriends;
 use crate::node::import_old_files;
 use crate::quota::{StoredUsage, USAGE};
-use crate::{Error, Handle, Reply};
+use crate::{Cause, Error, ErrorKind, Handle, Reply};
 
-/// The content of a backup of version 1. `friends` is version 2 of that document.
+/// The content of a backup. `friends` is version 2 of that document.
 #[derive(Serialize, Deserialize)]
 struct Backup {
     identity: Identity,
     friends: StoredFriends,
-    /// The publishing key and the known publishers, as any version of that document.
-    publishers: Option<serde_json::Value>,
+    #[serde(default)]
+    publishers: PublisherBackup,
     #[serde(default)]
     deposits: DepositBackup,
     /// Before release 0.3.0, the documents of those names stood for `deposits`.
@@ -39,6 +40,9 @@ struct Backup {
     mirror_catalog: Option<serde_json::Value>,
     /// Without them, a restored mirror would copy the files that its user has purged.
     mirror_purges: Option<MirrorState>,
+    /// Absent up to release 0.3.0.
+    #[serde(default)]
+    copies: CopyBackup,
     /// Absent before release 0.2.0, as `usage` is.
     settings: Option<String>,
     #[serde(default)]
@@ -54,12 +58,34 @@ struct Backup {
     has_all_downloads: bool,
 }
 
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+enum BackupError {
+    #[error("{path:?} is not a backup of Vesna")]
+    NotBackup { path: PathBuf },
+}
+
+impl Cause for BackupError {
+    fn kind(&self) -> ErrorKind {
+        ErrorKind::InvalidInput
+    }
+}
+
 /// A decrypted backup.
 pub struct OpenedBackup(Backup);
 
+/// What a replaced state has, and the restored one would not, although it may have no other copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreLoss {
+    /// A friend's deposit.
+    Deposit,
+    /// A publishing key that was never exported.
+    PublishingKey,
+}
+
 /// Returns a backup of `data_directory`, whose node may be running, encrypted under
 /// `backup_passphrase`. `passphrase` is the directory's own, and `settings` is the caller's stored
-/// form of its [`crate::Config`].
+/// form of its [`crate::Config`]. It fails unless [`OpenedBackup::open`] reads the result.
 pub fn export_backup(
     data_directory: &Path,
     passphrase: Option<&str>,
@@ -67,74 +93,93 @@ pub fn export_backup(
     settings: Option<String>,
 ) -> Result<Vec<u8>, Error> {
     import_old_files(data_directory, passphrase)?;
-    let identity = DetachedDocument::load(data_directory, IDENTITY_FORMAT, passphrase)?
+    let reader = &StateReader::open(data_directory, passphrase)?;
+    let identity = (reader.load(IDENTITY_FORMAT)?)
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
-    let friends =
-        DetachedDocument::load(data_directory, FRIENDS_FORMAT, passphrase)?.unwrap_or_default();
-    let publishers = DetachedDocument::load(data_directory, PUBLISHERS, passphrase)?;
-    let mirror_catalog =
-        DetachedDocument::load(data_directory, Document::Mirror.get_format(), passphrase)?;
-    let table_names = [&[USAGE.name()][..], &DownloadInventory::TABLE_NAMES];
-    let snapshot = SealedSnapshot::read(data_directory, &table_names.concat())?.open(passphrase)?;
-    let ((), mut usage) = snapshot.load_rows(USAGE)?.pop().unwrap_or_default();
+    let mut usage = read_usage(reader)?;
     usage.updated_at_unix_s = get_unix_time();
     let json = serde_json::to_vec(&Backup {
         identity,
-        friends,
-        publishers,
-        deposits: DepositBackup::read(data_directory, passphrase)?,
+        friends: reader.load(FRIENDS_FORMAT)?.unwrap_or_default(),
+        publishers: PublisherBackup::read(reader)?,
+        deposits: DepositBackup::read(reader)?,
         custodian: None,
         accounts: None,
-        mirror_catalog,
-        mirror_purges: vesna_store::read_mirror_purges(data_directory, passphrase)?,
+        mirror_catalog: reader.load(Document::Mirror.get_format())?,
+        mirror_purges: CopyBackup::read_purges(reader)?,
+        copies: CopyBackup::read(reader)?,
         settings,
         usage,
-        library: LibraryBackup::read(data_directory, passphrase)?,
-        downloads: DownloadInventory::from_snapshot(&snapshot, data_directory)?.erase_names()?,
+        library: LibraryBackup::read(reader)?,
+        downloads: read_downloads(reader)?.erase_names()?,
         has_all_downloads: false,
     })
     .map_err(|error| SystemError::from_failure("encode the backup", error))?;
-    Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
+    let content = vesna_store::deposit_tables::restore::seal_backup(
+        &Zeroizing::new(json),
+        backup_passphrase,
+        data_directory,
+    )?;
+    OpenedBackup::open(&content, data_directory, backup_passphrase)?;
+    Ok(content)
+}
+
+/// Like [`Handle::confirm_backup`], for the stopped node in `data_directory`.
+pub fn confirm_backup(
+    data_directory: &Path,
+    passphrase: Option<&str>,
+    key: PublisherKey,
+) -> Result<(), Error> {
+    Ok(vesna_store::deposit_tables::restore::confirm_backup(
+        &DataDirectory::open(data_directory, passphrase)?,
+        key,
+    )?)
+}
+
+fn read_usage(reader: &StateReader) -> Result<StoredUsage, Error> {
+    let ((), usage) =
+        reader.read_tables(&[USAGE.name()])?.load_rows(USAGE)?.pop().unwrap_or_default();
+    Ok(usage)
+}
+
+fn read_downloads(reader: &StateReader) -> Result<DownloadInventory, Error> {
+    let snapshot = reader.read_tables(&DownloadInventory::TABLE_NAMES)?;
+    Ok(DownloadInventory::from_snapshot(&snapshot, reader.path())?)
 }
 
 impl Handle {
-    /// Returns whether the node has a publishing key that neither `backup` nor a key file has.
-    pub fn has_only_key_copy(&self, backup: &OpenedBackup) -> Reply<bool> {
-        let document = backup.0.publishers.clone();
-        self.query_library(move |library| {
-            Ok(library.publishers().has_only_key_copy(document.as_ref()))
-        })
+    /// Records that the user has a backup with the publishing key `key`.
+    pub fn confirm_backup(&self, key: PublisherKey) -> Reply<()> {
+        self.query_library(move |library| Ok(library.publishers().confirm_backup(key)?))
     }
 
-    /// Gives `backup` the proxies of this node, which it may be older than.
-    pub fn copy_proxies(&self, backup: &mut OpenedBackup) -> Result<(), Error> {
-        let current = self.call(Command::Friends, |friends, _| Ok(friends.to_document())).wait()?;
-        backup.0.friends.merge_proxies(current);
-        Ok(())
-    }
-
-    /// Returns whether `backup` has the identity of this node.
-    pub fn is_own_backup(&self, backup: &OpenedBackup) -> Reply<bool> {
-        let fingerprint = backup.0.identity.get_fingerprint();
-        self.call(Command::Friends, move |friends, _| {
-            Ok(friends.get_own_fingerprint() == fingerprint)
-        })
+    /// Returns a reader of the node's data directory, which also works after the node has stopped.
+    pub fn create_state_reader(&self) -> Reply<StateReader> {
+        self.call(Command::Friends, |_, context| Ok(context.documents.directory.create_reader()))
     }
 }
 
 impl OpenedBackup {
     /// Decrypts the backup `content`, which was read from `path`.
     pub fn open(content: &[u8], path: &Path, passphrase: &str) -> Result<Self, Error> {
-        let json = vesna_store::unseal_archive(content, passphrase, path)?;
-        let damaged = |_| vesna_store::Error::Damaged { path: path.to_owned() };
-        let mut backup: Backup = serde_json::from_slice(&json).map_err(damaged)?;
-        if let Some(restrictions) = &backup.library.restrictions {
-            // A restore wipes first, so it must not find this out later.
-            if vesna_migrate::import_backup_exclusions(restrictions).is_none() {
-                return Err(vesna_store::Error::Damaged { path: path.to_owned() }.into());
-            }
-            backup.downloads = vesna_migrate::read_backup_downloads(restrictions);
+        let not_backup = || BackupError::NotBackup { path: path.to_owned() };
+        if !vesna_store::deposit_tables::restore::is_archive(content) {
+            return Err(not_backup().into());
         }
+        let json = vesna_store::unseal_archive(content, passphrase, path)?;
+        // A key file is sealed as a backup is.
+        if !json.starts_with(b"{") {
+            return Err(not_backup().into());
+        }
+        let damaged = || vesna_store::Error::Damaged { path: path.to_owned() };
+        let mut backup: Backup = serde_json::from_slice(&json).map_err(|_| damaged())?;
+        if let Some(restrictions) = backup.library.restrictions.take() {
+            let rows =
+                vesna_migrate::import_backup_exclusions(&restrictions).ok_or_else(damaged)?;
+            backup.library.add_rows(rows);
+            backup.downloads = vesna_migrate::read_backup_downloads(&restrictions);
+        }
+        backup.publishers = std::mem::take(&mut backup.publishers).mark_key_saved();
         Ok(Self(backup))
     }
 
@@ -143,24 +188,84 @@ impl OpenedBackup {
         self.0.settings.as_deref()
     }
 
+    /// Returns the user's own key, if the backup has one.
+    pub fn get_publishing_key(&self) -> Option<PublisherKey> {
+        self.0.publishers.get_own_key()
+    }
+
+    /// Returns the number of friends' deposits to which the backup consents.
+    pub fn count_deposits(&self) -> usize {
+        self.0.deposits.count_accepted()
+    }
+
     /// Leaves out the catalog that the mirror followed.
     pub fn remove_catalog(&mut self) {
         self.0.mirror_catalog = None;
     }
 
-    /// Takes the downloads `current` of the node that the restore replaces. With `is_own_backup`,
-    /// they include all that the backup knows.
-    pub fn merge_downloads(&mut self, mut current: DownloadInventory, is_own_backup: bool) {
-        if !is_own_backup {
-            current.tombstones.append(&mut self.0.downloads.tombstones);
-        }
-        self.0.downloads = current;
-        self.0.has_all_downloads = is_own_backup;
+    /// Leaves out the key of the mirror's copies, which a node without a quota would delete.
+    pub fn remove_mirror_key(&mut self) {
+        self.0.copies.remove_mirror_key();
     }
 
-    /// Saves all but the settings in the newly created `directory`, with the identity last.
-    /// Returns the number of friends.
-    pub fn restore(self, directory: &DataDirectory) -> Result<usize, Error> {
+    /// Returns what [`Self::merge`] cannot keep of `replaced`, if anything.
+    pub fn find_loss(&self, replaced: &StateReader) -> Result<Option<RestoreLoss>, Error> {
+        let (mut publishers, current) =
+            (self.0.publishers.clone(), PublisherBackup::read(replaced)?);
+        if self.has_identity_of(replaced)? {
+            publishers.merge(&current);
+        } else if self.0.deposits.lacks_deposit_of(replaced)? {
+            return Ok(Some(RestoreLoss::Deposit));
+        }
+        Ok(publishers.lacks_only_key_of(&current).then_some(RestoreLoss::PublishingKey))
+    }
+
+    /// Adds the keys and the restrictions of `replaced`, the state of a stopped node.
+    ///
+    /// Another identity gets only what belongs to the computer: its proxies, traffic, mirror and
+    /// downloads.
+    pub fn merge(&mut self, replaced: &StateReader) -> Result<(), Error> {
+        let is_own = self.has_identity_of(replaced)?;
+        let backup = &mut self.0;
+        let friends: StoredFriends = replaced.load(FRIENDS_FORMAT)?.unwrap_or_default();
+        let mut downloads = read_downloads(replaced)?;
+        if is_own {
+            backup.friends.merge_friends(&friends);
+            let publishers = PublisherBackup::read(replaced)?;
+            backup.publishers.merge(&publishers);
+            if backup.publishers.get_own_key() == publishers.get_own_key() {
+                backup.copies.merge_catalogs(replaced)?;
+            }
+            backup.deposits.merge(replaced)?;
+            // The importer would put these over the newer rows.
+            backup.custodian.take_if(|_| backup.deposits.has_depositor());
+            backup.accounts.take_if(|_| backup.deposits.has_accounts());
+            backup.library.merge(LibraryBackup::read(replaced)?)?;
+        }
+        backup.friends.merge_proxies(friends);
+        backup.copies.merge_keys(replaced)?;
+        let catalog = replaced.load(Document::Mirror.get_format())?;
+        backup.mirror_catalog = catalog.or(backup.mirror_catalog.take());
+        let purges = [backup.mirror_purges.take(), CopyBackup::read_purges(replaced)?];
+        backup.mirror_purges = purges.into_iter().flatten().reduce(MirrorState::merge_purges);
+        backup.usage.merge(read_usage(replaced)?);
+        backup.has_all_downloads = is_own && !replaced.has_skipped_rows();
+        if !backup.has_all_downloads || vesna_store::has_unrecorded_downloads(replaced.path()) {
+            downloads.tombstones.append(&mut backup.downloads.tombstones);
+        }
+        backup.downloads = downloads;
+        Ok(())
+    }
+
+    /// Returns whether `replaced` has this identity, or has lost its own, which the restore repairs.
+    pub fn has_identity_of(&self, replaced: &StateReader) -> Result<bool, Error> {
+        let identity: Option<Identity> = replaced.load(IDENTITY_FORMAT)?;
+        Ok(identity.is_none_or(|it| it.get_fingerprint() == self.0.identity.get_fingerprint()))
+    }
+
+    /// Saves all but the settings in the staged state of `replacement`. Returns the number of friends.
+    pub fn restore(self, replacement: &Replacement) -> Result<usize, Error> {
+        let directory = replacement.staged();
         let Backup {
             identity,
             mut friends,
@@ -170,43 +275,29 @@ impl OpenedBackup {
             accounts,
             mirror_catalog,
             mirror_purges,
+            copies,
             settings: _,
             usage,
             library,
             downloads,
             has_all_downloads,
         } = self.0;
-        friends.records.iter_mut().for_each(|record| record.link.expire_invite());
-        friends.records.retain(|record| record.link.has_secret());
-        for record in &mut friends.records {
-            record.is_held = true;
-            record.link.skip_used_serials();
-        }
-        // The vacancies of that time may have been filled since.
-        if !friends.records.is_empty() {
-            friends.trust.entry_vacancy_count = 0;
-        }
-
+        friends.prepare_restore();
         directory.save(FRIENDS_FORMAT, &friends)?;
-        publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
+        publishers.restore(directory)?;
         custodian.map_or(Ok(()), |document| directory.save("custodian", &document))?;
         accounts.map_or(Ok(()), |document| directory.save("accounts", &document))?;
         deposits.restore(directory)?;
+        copies.restore(directory)?;
         mirror_catalog
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
         mirror_purges
             .map_or(Ok(()), |purges| directory.save(vesna_store::MIRROR_PURGES, &purges))?;
         let mut changes = usage.to_changes();
-        downloads.add_changes(directory, &mut changes);
+        downloads.add_changes(replacement.current(), &mut changes);
         directory.commit(changes)?;
         if !has_all_downloads {
             directory.mark_unrecorded_downloads()?;
-        }
-        if let Some(restrictions) = &library.restrictions {
-            let damaged = || vesna_store::Error::Damaged { path: directory.path().to_owned() };
-            directory.commit(
-                vesna_migrate::import_backup_exclusions(restrictions).ok_or_else(damaged)?,
-            )?;
         }
         library.restore(directory)?;
         directory.save(IDENTITY_FORMAT, &identity)?;

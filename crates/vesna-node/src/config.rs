@@ -5,6 +5,11 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+use crate::address_text::{parse_advertised_address, parse_proxy_address};
+use crate::error::check_path;
+use crate::error::friends::FriendError;
+
 /// The port of [`Config::new`].
 pub const DEFAULT_PORT: u16 = 47_474;
 
@@ -62,6 +67,17 @@ pub struct Config {
 }
 
 impl Config {
+    /// Fails if a value is invalid, by itself or with another one.
+    pub fn check_values(&self) -> Result<(), Error> {
+        check_path(&self.download_directory, "download directory")?;
+        if self.lan_discovery && !self.proxy.trim().is_empty() {
+            return Err(FriendError::DiscoveryWithProxy.into());
+        }
+        parse_proxy_address(&self.proxy)?;
+        let mut texts = self.advertised_addresses.iter();
+        texts.try_for_each(|text| parse_advertised_address(text, DEFAULT_PORT).map(drop))
+    }
+
     /// Returns the default settings.
     pub fn new(download_directory: impl Into<PathBuf>) -> Self {
         Self {

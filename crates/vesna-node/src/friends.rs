@@ -5,6 +5,7 @@
 //! better one, and once the invite of the lower fingerprint has connected, both nodes keep only that.
 
 mod addresses;
+mod backup;
 mod deposits;
 mod description;
 mod discovery;
@@ -166,10 +167,6 @@ impl Friends {
             is_over_quota: false,
             actions: VecDeque::new(),
         }
-    }
-
-    pub(crate) fn get_own_fingerprint(&self) -> Fingerprint {
-        self.identity.get_fingerprint()
     }
 
     pub(crate) fn poll_action(&mut self) -> Option<FriendAction> {

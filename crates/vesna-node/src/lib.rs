@@ -42,7 +42,7 @@ mod series;
 mod status;
 mod traffic;
 
-pub use backup::{OpenedBackup, export_backup};
+pub use backup::{OpenedBackup, RestoreLoss, confirm_backup, export_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
@@ -79,6 +79,7 @@ pub use vesna_downloads::{
     Membership, NewRequest, Playback, Presence, Removal, Selection,
 };
 pub use vesna_link::{Proxy, Transport};
+pub use vesna_migrate::has_old_files;
 pub use vesna_proto::mirror::{CopyState, IndexEntry, IndexListing, IndexTotals};
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};

@@ -1,11 +1,11 @@
 //! Creating, starting and stopping a node.
 
-use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
 use vesna_link::{Identity, Socket, UdpTcpSocket};
+use vesna_store::deposit_tables::restore::StateReader;
 use vesna_store::{DataDirectory, EventQueue, PassphraseVerifier};
 
 use crate::channel::create_reply;
@@ -46,14 +46,10 @@ pub(crate) fn import_old_files(
     Ok(())
 }
 
-/// Fails if another program uses the port of `listen`.
+/// Fails if a node could not bind `listen`.
 pub fn check_listen_address(listen: SocketAddr) -> Result<(), Error> {
-    match UdpTcpSocket::bind(listen) {
-        Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-            Err(SystemError::from_bind_failure(listen, error).into())
-        }
-        _ => Ok(()),
-    }
+    let socket = UdpTcpSocket::bind(listen);
+    Ok(socket.map(drop).map_err(|error| SystemError::from_bind_failure(listen, error))?)
 }
 
 /// Destroys the identity, friends, keys, index and partial downloads of a stopped node.
@@ -76,6 +72,14 @@ impl Node {
     ) -> Result<Self, Error> {
         // The directory comes first: "a node is running" explains more than "address in use".
         let directory = open_directories(data_directory, passphrase, &config)?;
+        let socket = UdpTcpSocket::bind(config.listen)
+            .map_err(|error| SystemError::from_bind_failure(config.listen, error))?;
+        Self::spawn_loop(directory, config, socket)
+    }
+
+    /// Like [`Self::start`], for a node that has stopped since it gave out `reader`.
+    pub fn restart(reader: &StateReader, config: Config) -> Result<Self, Error> {
+        let directory = DataDirectory::reopen(reader)?;
         let socket = UdpTcpSocket::bind(config.listen)
             .map_err(|error| SystemError::from_bind_failure(config.listen, error))?;
         Self::spawn_loop(directory, config, socket)

@@ -38,6 +38,13 @@ pub(crate) struct StoredUsage {
 }
 
 impl StoredUsage {
+    /// Takes the counts of `other` if they are of a later month, or higher.
+    pub(crate) fn merge(&mut self, other: Self) {
+        if (other.month, other.used_bytes) >= (self.month, self.used_bytes) {
+            *self = other;
+        }
+    }
+
     pub(crate) fn to_changes(&self) -> Changeset {
         let mut changes = Changeset::default();
         changes.put(USAGE, &(), self);

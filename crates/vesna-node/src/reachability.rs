@@ -109,15 +109,6 @@ impl Reachability {
         self.beacons.poll_timeout()
     }
 
-    /// Fails if [`Self::set_addresses`] would refuse `config`.
-    pub(crate) fn check_addresses(&self, config: &Config) -> Result<(), Error> {
-        parse_proxy_address(&config.proxy)?;
-        for text in &config.advertised_addresses {
-            parse_advertised_address(text, self.listen.port())?;
-        }
-        Ok(())
-    }
-
     /// Applies the advertised addresses and the proxy, or neither if one is invalid.
     pub(crate) fn set_addresses(
         &mut self,

@@ -67,6 +67,9 @@ pub struct Status {
     /// Whether a restart would undo a withdrawal, since the data directory has refused it.
     #[serde(default)]
     pub has_unsaved_withdrawal: bool,
+    /// Whether the user has a publishing key that is in neither a backup nor a key file.
+    #[serde(default)]
+    pub has_unsaved_publishing_key: bool,
     /// Whether the computer's clock is hours away from the friends', or has gone back.
     #[serde(default)]
     pub is_clock_wrong: bool,

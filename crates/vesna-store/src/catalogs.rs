@@ -41,6 +41,9 @@ use crate::{
     EditionKind, EditionTotals, Error, Library, StableLink,
 };
 
+/// The name of the document with the key of the shards.
+pub(crate) const DOCUMENT: &str = "catalogs";
+
 /// A catalog that the user maintains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnCatalog {
@@ -99,7 +102,7 @@ const CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
 impl Catalogs {
     pub(crate) fn open(directory: DataDirectory, library: Arc<Library>) -> Result<Self, Error> {
         Ok(Self {
-            document: SharedDocument::load(&directory, "catalogs".into())?,
+            document: SharedDocument::load(&directory, DOCUMENT.into())?,
             origins: Mutex::new(Origins::load(&directory)?),
             review: Mutex::default(),
             directory,

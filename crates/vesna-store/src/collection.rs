@@ -42,7 +42,9 @@ pub use self::announcement::{EditionStatus, describe_unsigned};
 pub use self::edition::Edition;
 use self::header::Header;
 pub use self::header::{EditionKind, EditionTotals};
-pub use self::publishers::{KnownPublisher, PUBLISHERS, Publishers, provision_signing_key};
+pub use self::publishers::{
+    KnownPublisher, PUBLISHERS, PublisherBackup, Publishers, confirm_backup, provision_signing_key,
+};
 pub(crate) use self::publishers::{Signer, keep_signing_directory};
 pub use self::resolution::Resolution;
 pub use self::stable_link::StableLink;

@@ -12,6 +12,8 @@ mod lock;
 mod old_files;
 mod own_files;
 mod passphrase;
+mod reader;
+mod replacement;
 mod shared_document;
 pub(crate) mod staging;
 mod temporary;
@@ -38,9 +40,11 @@ pub use self::old_files::has_old_file;
 pub(crate) use self::own_files::list_files;
 pub(crate) use self::passphrase::SealedMasterKey;
 pub use self::passphrase::{
-    PassphraseVerifier, change_passphrase, check_passphrase, has_passphrase, seal_archive,
-    unseal_archive,
+    PassphraseVerifier, change_passphrase, check_passphrase, has_passphrase, is_archive,
+    seal_archive, seal_backup, unseal_archive,
 };
+pub use self::reader::StateReader;
+pub use self::replacement::{Replacement, finish_replacement, has_unfinished_replacement};
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::temporary::create_recorded_file;
 pub(crate) use self::wipe::delete_state;
@@ -141,15 +145,7 @@ impl DataDirectory {
         check_absence()?;
         let lock_file = LockFile::acquire(&path)?;
         check_absence()?;
-        // Only an interrupted creation or wipe has left files that may be deleted.
-        let marker_path = build_file_path(&path, CREATION_MARKER);
-        if lock_file.has_wipe_mark() || marker_path.exists() {
-            wipe::delete_state(&path, &[CREATION_MARKER])?;
-        } else if !list_files(&path)?.is_empty() {
-            return Err(Error::DataWithoutIdentity { path });
-        }
-        platform::build_private_options().open(&marker_path).add_context("create", &path)?;
-        lock_file.clear_wipe_mark().add_context("create", &path)?;
+        claim_empty_directory(&path, &lock_file)?;
         let cipher = match passphrase {
             Some(passphrase) => passphrase::create_master_key(&path, passphrase)?,
             None => Cipher::PLAINTEXT,
@@ -159,6 +155,14 @@ impl DataDirectory {
 
     /// Opens an initialized directory. `passphrase` must be given if and only if it has one.
     pub fn open(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
+        Self::open_with(path, || passphrase::unlock(path, passphrase))
+    }
+
+    /// `read_cipher` is called with the lock, once an interrupted replacement is resolved.
+    fn open_with(
+        path: &Path,
+        read_cipher: impl FnOnce() -> Result<Cipher, Error>,
+    ) -> Result<Self, Error> {
         build_file_path(path, IDENTITY).try_exists().add_context("open", path)?;
         if !is_initialized(path) {
             return Err(Error::NotInitialized { path: path.to_owned() });
@@ -166,7 +170,7 @@ impl DataDirectory {
         let lock_file = LockFile::acquire(path)?;
         end_creation(path);
         staging::resolve_interrupted(path)?;
-        let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
+        let directory = Self::new(path, read_cipher()?, lock_file)?;
         directory.verify_database()?;
         if wipe_markers::has_lost_state(path) {
             directory.mark_unrecorded_downloads()?;
@@ -249,9 +253,32 @@ impl DataDirectory {
     }
 }
 
-/// Returns whether the directory at `path` has an identity, or has lost it other than by a wipe.
+/// Prepares the locked directory at `path`, which has no identity, for one.
+fn claim_empty_directory(path: &Path, lock_file: &LockFile) -> Result<(), Error> {
+    let marker_path = build_file_path(path, CREATION_MARKER);
+    if lock_file.has_wipe_mark() {
+        wipe::delete_state(path, &[CREATION_MARKER])?;
+    } else if marker_path.exists() {
+        // An interrupted creation has written these. The copies in subdirectories are older.
+        for file_path in list_files(path)?.into_iter().filter(|found| *found != marker_path) {
+            fs::remove_file(&file_path).add_context("delete", &file_path)?;
+        }
+        staging::resolve_interrupted(path)?;
+    } else if !list_files(path)?.is_empty() {
+        return Err(Error::DataWithoutIdentity { path: path.to_owned() });
+    }
+    platform::build_private_options().open(&marker_path).add_context("create", path)?;
+    lock_file.clear_wipe_mark().add_context("create", path)
+}
+
+/// Returns whether the directory at `path` has an identity, also one that a restore has committed and
+/// not yet put in place, or has lost it other than by a wipe.
 pub fn is_initialized(path: &Path) -> bool {
-    (build_file_path(path, IDENTITY).exists() || build_marker_path(path, IDENTITY).exists())
+    let has_identity = |directory: &Path| {
+        build_file_path(directory, IDENTITY).exists()
+            || build_marker_path(directory, IDENTITY).exists()
+    };
+    (has_identity(&build_file_path(path, staging::STAGED)) || has_identity(path))
         && !lock::has_wipe_mark(path)
 }
 

@@ -203,6 +203,17 @@ pub(crate) fn save_changed_text(
     new: &Config,
     forced_names: &[String],
 ) -> Result<()> {
+    save_text(data_directory, &build_changed_text(data_directory, text, old, new, forced_names)?)
+}
+
+/// Returns what [`save_changed_text`] stores.
+pub(crate) fn build_changed_text(
+    data_directory: &Path,
+    text: Option<&str>,
+    old: &Config,
+    new: &Config,
+    forced_names: &[String],
+) -> Result<String> {
     let path = get_path(data_directory);
     let base = text.unwrap_or(TEMPLATE);
     parse(base).with_context(|| path.display().to_string())?;
@@ -224,13 +235,25 @@ pub(crate) fn save_changed_text(
     }
     let text = document.to_string();
     parse(&text)?;
-    write_text(data_directory, &text)
-        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(text)
+}
+
+/// Makes `text` the content of the file.
+pub(crate) fn save_text(data_directory: &Path, text: &str) -> Result<()> {
+    write_text(data_directory, text)
+        .with_context(|| format!("cannot write {}", get_path(data_directory).display()))?;
     // A file that has lost its `proxy` line keeps the marker that shows the loss.
-    if document.contains_key("proxy") {
-        update_proxy_marker(data_directory, &load_text(data_directory, &text)?);
+    if text.parse::<DocumentMut>()?.contains_key("proxy") {
+        update_proxy_marker(data_directory, &load_text(data_directory, text)?);
     }
     Ok(())
+}
+
+/// Fails if the temporary copy through which the file is replaced cannot be created.
+pub(crate) fn check_writable(data_directory: &Path) -> Result<()> {
+    let path = data_directory.join(format!("{FILE_NAME}{}", vesna_store::REPLACEMENT_SUFFIX));
+    (fs::write(&path, []).and_then(|()| fs::remove_file(&path)))
+        .with_context(|| format!("cannot write {}", get_path(data_directory).display()))
 }
 
 /// Replaces `target`, and keeps the comment at the end of its line.

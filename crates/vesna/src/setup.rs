@@ -10,11 +10,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use vesna_node::{Cause, Config, ErrorKind, Node, OpenedBackup};
+use vesna_node::{Cause, Config, ErrorKind, Handle, Node, OpenedBackup};
 use vesna_store::DataDirectory;
+use vesna_store::deposit_tables::restore::StateReader;
 
 pub use self::request::{BackupUpload, StartupRequest};
-pub(crate) use self::restore::RestorePlan;
+pub(crate) use self::restore::{ReplacedState, RestorePlan};
 use crate::config;
 use crate::paths::find_default_directory;
 
@@ -40,9 +41,9 @@ pub(crate) enum StartupError {
     #[error("the node is already set up, so this passphrase or backup was not applied")]
     AlreadySetUp,
     #[error(
-        "nothing was restored: that would destroy friends' deposits, which may be their only \
-         copies; delete each with `vesna deposit delete` first, or destroy them with \
-         `vesna wipe`"
+        "nothing was restored: the backup is of another identity, and this node stores friends' \
+         deposits, which may be their only copies; delete each with `vesna deposit delete` first, \
+         or destroy them with `vesna wipe`"
     )]
     RestoreDestroysDeposits,
     #[error(
@@ -51,10 +52,15 @@ pub(crate) enum StartupError {
     )]
     RestoreDestroysKey,
     #[error(
-        "nothing was restored: this node may have friends' deposits or a publishing key, which that \
-         would destroy; start it and restore then, or destroy them with `vesna wipe`"
+        "nothing was restored: the files of an earlier release may have friends' deposits or a \
+         publishing key; start the node and restore then, or destroy them with `vesna wipe`"
     )]
     RestoreNeedsRunningNode,
+    #[error(
+        "nothing was restored: friends know the backup's port {port}, and another program uses it; \
+         stop that program, or choose a port with `vesna backup import FILE --listen PORT`"
+    )]
+    RestorePortInUse { port: String },
 }
 
 impl Cause for StartupError {
@@ -64,22 +70,18 @@ impl Cause for StartupError {
             Self::AlreadySetUp
             | Self::RestoreDestroysDeposits
             | Self::RestoreDestroysKey
-            | Self::RestoreNeedsRunningNode => ErrorKind::Conflict,
+            | Self::RestoreNeedsRunningNode
+            | Self::RestorePortInUse { .. } => ErrorKind::Conflict,
         }
     }
 }
 
 /// Creates or imports the identity as `request` says, and starts the node.
 pub(crate) fn start_node(data_directory: &Path, request: &StartupRequest) -> Result<Node> {
+    vesna_store::deposit_tables::restore::finish_replacement(data_directory)
+        .map_err(vesna_node::Error::from)?;
     if let Some(upload) = &request.backup {
-        let plan = plan_restore(data_directory, upload, request.get_passphrase(), None)?;
-        // Only a running node can tell whether its deposits and its key have other copies.
-        if vesna_store::is_initialized(data_directory)
-            && vesna_store::may_have_only_copies(data_directory)
-        {
-            return Err(vesna_node::Error::from(StartupError::RestoreNeedsRunningNode).into());
-        }
-        return start_restored_node(data_directory, plan, upload, request.get_passphrase());
+        return restore_stopped_node(data_directory, upload, request.get_passphrase());
     }
     if !vesna_store::is_initialized(data_directory) {
         let (old, new) = choose_config(data_directory, None).map_err(config::convert_error)?;
@@ -100,17 +102,11 @@ pub(crate) fn create_node(
     old: &Config,
     new: &Config,
 ) -> Result<()> {
-    let directory = create_directory(data_directory, passphrase)?;
+    // The identity is saved last, so that no node exists without its settings.
+    let directory =
+        DataDirectory::create(data_directory, passphrase).map_err(vesna_node::Error::from)?;
     config::save_changes(data_directory, old, new)?;
     Ok(vesna_node::create_identity(&directory)?)
-}
-
-/// The caller saves the identity last, so that no node exists without its settings.
-fn create_directory(
-    data_directory: &Path,
-    passphrase: Option<&str>,
-) -> Result<DataDirectory, vesna_node::Error> {
-    Ok(DataDirectory::create(data_directory, passphrase)?)
 }
 
 pub(crate) fn check_no_identity(data_directory: &Path) -> Result<()> {
@@ -180,7 +176,7 @@ fn choose_listen_address(requested: Option<SocketAddr>) -> Result<SocketAddr> {
 
 /// Checks all that can be checked of a restore from the page, and changes nothing. `own_port` is
 /// that of the running node, which the restore stops.
-pub(crate) fn plan_restore(
+fn plan_restore(
     data_directory: &Path,
     upload: &BackupUpload,
     passphrase: Option<&str>,
@@ -194,23 +190,96 @@ pub(crate) fn plan_restore(
     if upload.resume_mirror {
         plan.resume_mirror();
     }
-    if own_port != Some(plan.get_listen_address().port()) {
-        vesna_node::check_listen_address(plan.get_listen_address())?;
+    plan.check_settings()?;
+    let mut address = plan.get_listen_address();
+    let port = address.port();
+    if own_port == Some(port) {
+        address.set_port(0);
     }
-    Ok(plan)
+    match vesna_node::check_listen_address(address) {
+        Err(error) if error.reason == "port_in_use" => {
+            Err(StartupError::RestorePortInUse { port: port.to_string() }.into())
+        }
+        result => result.map(|()| plan),
+    }
 }
 
-/// Carries out the result of [`plan_restore`] in the directory of a stopped node, and starts it.
-pub(crate) fn start_restored_node(
+/// Restores `upload`, whose passphrase is `passphrase`, in a directory without a running node.
+fn restore_stopped_node(
     data_directory: &Path,
-    plan: RestorePlan,
     upload: &BackupUpload,
-    backup_passphrase: Option<&str>,
+    passphrase: Option<&str>,
 ) -> Result<Node> {
-    if upload.replace_identity && vesna_store::is_initialized(data_directory) {
-        vesna_node::wipe(data_directory)?;
+    let plan = plan_restore(data_directory, upload, passphrase, None)?;
+    let new_passphrase = upload.get_new_passphrase().or(passphrase).unwrap_or_default();
+    let reader;
+    let replaced = if vesna_store::is_initialized(data_directory) {
+        reader = open_replaced_state(data_directory, [passphrase, upload.get_new_passphrase()])?;
+        reader.as_ref().map_or(ReplacedState::Encrypted, ReplacedState::Readable)
+    } else {
+        ReplacedState::Absent
+    };
+    plan.apply(data_directory, new_passphrase, replaced)?;
+    start_existing_node(data_directory, Some(new_passphrase))
+}
+
+/// Returns a reader of the state in `data_directory`, or `None` if that is encrypted and none of
+/// `passphrases` makes it readable.
+fn open_replaced_state(
+    data_directory: &Path,
+    passphrases: [Option<&str>; 2],
+) -> Result<Option<StateReader>, vesna_node::Error> {
+    let has_old_files = vesna_node::has_old_files(data_directory);
+    if vesna_store::has_passphrase(data_directory) {
+        let open = |passphrase| StateReader::open(data_directory, Some(passphrase)).ok();
+        let reader = passphrases.into_iter().flatten().find_map(open);
+        return Ok(reader.filter(|_| !has_old_files).map(StateReader::skip_damage));
     }
-    let passphrase = upload.get_new_passphrase().or(backup_passphrase).unwrap_or_default();
-    plan.apply(data_directory, passphrase)?;
-    start_existing_node(data_directory, Some(passphrase))
+    // Only the importer reads those files, and plaintext must not stay beside an encrypted state.
+    if has_old_files && vesna_store::may_have_only_copies(data_directory) {
+        return Err(StartupError::RestoreNeedsRunningNode.into());
+    }
+    Ok(Some(StateReader::open(data_directory, None)?.skip_damage()))
+}
+
+/// Replaces the running `node` by the one in `upload`, whose passphrase is `passphrase`. Once `node`
+/// is stopped, `successor` gets the restored node, or after a failure the former one.
+pub(crate) fn restore_running_node(
+    data_directory: &Path,
+    node: &Handle,
+    is_locked: bool,
+    upload: &BackupUpload,
+    passphrase: Option<&str>,
+    successor: &mut Option<Node>,
+) -> Result<()> {
+    let listen = node.get_status().wait()?.listen;
+    let plan = plan_restore(data_directory, upload, passphrase, Some(listen.port()))?;
+    let reader = node.create_state_reader().wait()?.skip_damage();
+    // Anybody at a locked page can restore a backup of their own, and must learn nothing by it.
+    let replaced = if is_locked && !plan.has_identity_of(&reader)? {
+        ReplacedState::Encrypted
+    } else {
+        plan.check_replaced_state(&reader)?;
+        ReplacedState::Readable(&reader)
+    };
+    let former_config = Config { listen, ..node.get_config().wait()? };
+    node.shut_down().wait()?;
+
+    let new_passphrase = upload.get_new_passphrase().or(passphrase).unwrap_or_default();
+    match plan.apply(data_directory, new_passphrase, replaced) {
+        Ok(_) => {}
+        // It has failed after its commit.
+        Err(_)
+            if vesna_store::deposit_tables::restore::has_unfinished_replacement(data_directory) =>
+        {
+            vesna_store::deposit_tables::restore::finish_replacement(data_directory)
+                .map_err(vesna_node::Error::from)?;
+        }
+        Err(error) => {
+            *successor = Node::restart(&reader, former_config).ok();
+            return Err(error);
+        }
+    }
+    *successor = Some(start_existing_node(data_directory, Some(new_passphrase))?);
+    Ok(())
 }

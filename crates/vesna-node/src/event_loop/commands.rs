@@ -13,7 +13,6 @@ use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::check_path;
 use crate::error::deposits::DepositError;
-use crate::error::friends::FriendError;
 use crate::friends::Friends;
 use crate::{Config, Error, Status};
 
@@ -99,14 +98,10 @@ impl EventLoop {
     }
 
     fn check_values(&self, config: &Config) -> Result<(), Error> {
-        check_path(&config.download_directory, "download directory")?;
         if config.mirror_quota_bytes == 0 && self.context.protocol.storage().has_deposits() {
             return Err(DepositError::MirrorHasDeposits.into());
         }
-        if config.lan_discovery && !config.proxy.trim().is_empty() {
-            return Err(FriendError::DiscoveryWithProxy.into());
-        }
-        self.reachability.check_addresses(config)
+        config.check_values()
     }
 
     pub(super) fn set_config(&mut self, config: Config) -> Result<(), Error> {
@@ -176,6 +171,7 @@ impl EventLoop {
             quota_state: self.quota.get_state(),
             is_key_save_failing: self.route_keys.is_save_failing(context.now),
             has_unsaved_withdrawal: store.library().has_unsaved_withdrawal(),
+            has_unsaved_publishing_key: store.library().publishers().has_unsaved_key(),
             is_clock_wrong: is_clock_wrong(
                 get_unix_time(),
                 context.protocol.get_network_time(context.time),

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use vesna_node::{ConnectionProblem, FriendName, OpenedBackup};
+use vesna_store::deposit_tables::restore::Replacement;
 use vesna_store::{DataDirectory, DocumentFormat, FRIENDS};
 
 use crate::harness::{TestNode, wait_until};
@@ -35,7 +36,7 @@ fn redeemed_invite_connects_after_its_expiry() {
     });
     let path = anna.resolve_path("data");
     let backup = vesna_node::export_backup(&path, None, "passphrase", None).unwrap();
-    let copy = DataDirectory::create(&anna.resolve_path("copy"), None).unwrap();
+    let copy = Replacement::begin(&anna.resolve_path("copy"), "passphrase").unwrap();
     let friend_count =
         OpenedBackup::open(&backup, &path, "passphrase").unwrap().restore(&copy).unwrap();
     assert_eq!(friend_count, 1);

@@ -6,6 +6,8 @@
 //! milliseconds since 1970. Only the first one after the key has moved to another directory is the
 //! exact time, which outranks whatever the former directory signed on that day.
 
+mod backup;
+
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{Zeroize, Zeroizing};
 
+pub use self::backup::{PublisherBackup, confirm_backup};
 use super::resolution::MAX_KEY_COUNT;
 use super::{Announcement, Edition};
 use crate::cipher::generate_bytes;
@@ -56,6 +59,9 @@ struct Document {
     /// Whether `own_seed` is also in a key file.
     #[serde(default)]
     is_exported: bool,
+    /// The own key at the time of the last backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    backup_key: Option<PublisherKey>,
     #[serde(default)]
     last_serial: u64,
     /// When the identity's file was created in the directory that signed `last_serial`. A restored
@@ -206,16 +212,6 @@ impl Publishers {
         cached_key.1
     }
 
-    /// Returns whether the user has a key that was never exported, and that `backup_document`, a
-    /// backup's copy of [`PUBLISHERS`], lacks.
-    pub fn has_only_key_copy(&self, backup_document: Option<&serde_json::Value>) -> bool {
-        let document = self.document.get_snapshot();
-        let backup = backup_document.and_then(|value| Document::deserialize(value).ok());
-        document.own_seed.is_some()
-            && !document.is_exported
-            && backup.is_none_or(|backup| backup.own_seed != document.own_seed)
-    }
-
     /// Returns the user's key, and a file with its secret alone, encrypted under `passphrase`.
     pub fn export_key(&self, passphrase: &str) -> Result<(PublisherKey, Vec<u8>), Error> {
         let document = self.document.get_snapshot();
@@ -345,6 +341,7 @@ impl Publishers {
             document.own_seed.zeroize();
             document.redirects.clear();
             document.next_key = None;
+            document.backup_key = None;
             // A serial that continued the old key's would link the two.
             (document.is_exported, document.last_serial) = (false, 0);
             Ok(())

@@ -110,6 +110,18 @@ impl Changeset {
         self.tables.is_empty() && self.encoding_error.is_none()
     }
 
+    /// Returns the rows that it puts, by table.
+    pub(super) fn into_rows(self) -> BTreeMap<String, Vec<Row>> {
+        let to_row = |change| match change {
+            Change::Put(row) => Some(row),
+            Change::Delete(_) => None,
+        };
+        let tables = self.tables.into_iter();
+        tables
+            .map(|(name, table)| (name, table.changes.into_iter().filter_map(to_row).collect()))
+            .collect()
+    }
+
     pub(super) fn put_row(&mut self, table_name: &str, row: Row) {
         self.add_change(table_name, Ok(Change::Put(row)));
     }

@@ -11,7 +11,7 @@ use super::row::Row;
 use super::{Changeset, Table};
 use crate::Error;
 use crate::directory::database_file::DatabaseFile;
-use crate::directory::{STATE, SealedMasterKey, build_file_path};
+use crate::directory::{STATE, SealedMasterKey, StateReader, build_file_path};
 
 /// Sealed tables and the sealed master key, which can be opened after a wipe has destroyed both.
 pub struct SealedSnapshot {
@@ -58,6 +58,23 @@ impl SealedSnapshot {
     }
 }
 
+impl StateReader {
+    /// Reads and decrypts the tables `names`, as of one moment.
+    pub fn read_tables(&self, names: &[&str]) -> Result<Snapshot, Error> {
+        let path = build_file_path(self.path(), STATE);
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        let filter_damage = |result: Result<(), Error>| {
+            self.has_skipped_rows.set(self.has_skipped_rows.get() || result.is_err());
+            self.filter_damage(result)
+        };
+        filter_damage(DatabaseFile::new(self.path()).scan_tables(names, |name, sealed| {
+            let row = Row::open(name, sealed, self.cipher(), &path);
+            filter_damage(row.map(|row| tables.entry(name.to_owned()).or_default().push(row)))
+        }))?;
+        Ok(Snapshot(tables))
+    }
+}
+
 /// Decrypted tables, in the form in which a backup stores them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Snapshot(BTreeMap<String, Vec<Row>>);
@@ -70,6 +87,22 @@ impl Snapshot {
     ) -> Result<Vec<(K, V)>, Error> {
         let rows = self.0.get(table.name()).into_iter().flatten();
         rows.map(|row| row.decode(Path::new(table.name()))).collect()
+    }
+
+    /// Returns the rows that `changes` puts.
+    pub(crate) fn from_changes(changes: Changeset) -> Self {
+        Self(changes.into_rows())
+    }
+
+    pub(crate) fn has_rows<K, V>(&self, table: Table<K, V>) -> bool {
+        self.0.get(table.name()).is_some_and(|rows| !rows.is_empty())
+    }
+
+    /// Adds the rows of `later`. In a [`Changeset`], they prevail over those with the same keys.
+    pub(crate) fn append(&mut self, later: Self) {
+        for (name, rows) in later.0 {
+            self.0.entry(name).or_default().extend(rows);
+        }
     }
 }
 

@@ -1,16 +1,19 @@
 //! The part of a backup that concerns deposits.
 
-use std::path::Path;
+use std::fs;
 
 use serde::{Deserialize, Serialize};
 use vesna_deposit::{Account, DepositId};
 
 use super::commands::COMMANDS;
 use super::copies::get_deposit_path;
-use super::tables::{ACCOUNTS, COPY_KEYS, CopyKey, DEPOSITOR, RECORDS, RETRACTED_FILES};
+use super::recovery::NAME as RECOVERY_DOCUMENT;
+use super::tables::{ACCOUNTS, COPY_KEYS, CopyKey, DEPOSITOR, HELD_ROWS, RECORDS, RETRACTED_FILES};
+use crate::directory::StateReader;
+use crate::directory::{DEPOSIT_DIRECTORY, list_content_files};
 use crate::error::IoResultExt;
 use crate::library::CollectionBackup;
-use crate::{Changeset, DataDirectory, Error, SealedSnapshot, Snapshot, platform};
+use crate::{Changeset, DataDirectory, Error, Snapshot, platform};
 
 /// A depositor's manifests, and a custodian's consents.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,6 +25,13 @@ pub struct DepositBackup {
     collections: CollectionBackup,
     /// The manifests are left out: their depositors send the current ones, and the files.
     accepted: Vec<AcceptedDeposit>,
+    /// The accounts, keys and manifests of the replaced node. Without its manifest, a deposit is not
+    /// served until its depositor connects, which may be never.
+    #[serde(skip)]
+    stored: Snapshot,
+    /// The second copy of the replaced node's header and keys, which its database may have lost.
+    #[serde(skip)]
+    recovery: Option<serde_json::Value>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,23 +43,67 @@ struct AcceptedDeposit {
 }
 
 impl DepositBackup {
-    /// Reads the deposits in the data directory at `path`, whose node may be running.
-    pub fn read(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
+    /// Reads the deposits in a data directory.
+    pub fn read(reader: &StateReader) -> Result<Self, Error> {
         let own_tables =
             [DEPOSITOR.name(), RECORDS.name(), RETRACTED_FILES.name(), COMMANDS.name()];
-        let own = SealedSnapshot::read(path, &own_tables)?.open(passphrase)?;
+        let own = reader.read_tables(&own_tables)?;
         let records = own.load_rows(RECORDS)?.into_iter();
         let hashes = records.filter_map(|(_, record)| record.get_unstored_replacement()).collect();
-        let collections = CollectionBackup::read(path, passphrase, &hashes)?;
-        let stored =
-            SealedSnapshot::read(path, &[ACCOUNTS.name(), COPY_KEYS.name()])?.open(passphrase)?;
+        let collections = CollectionBackup::read(reader, &hashes)?;
+        let stored = reader.read_tables(&[ACCOUNTS.name(), COPY_KEYS.name()])?;
         let keys = stored.load_rows(COPY_KEYS)?;
         let mut accepted = Vec::new();
         for (id, account) in stored.load_rows(ACCOUNTS)? {
             let key = keys.iter().find(|(other_id, _)| *other_id == id).map(|(_, key)| key.clone());
             accepted.push(AcceptedDeposit { id, quota_bytes: account.quota_bytes(), key });
         }
-        Ok(Self { own, collections, accepted })
+        Ok(Self { own, collections, accepted, ..Self::default() })
+    }
+
+    /// Adds the deposits of `replaced`, a state of the same identity, which prevail.
+    pub fn merge(&mut self, replaced: &StateReader) -> Result<(), Error> {
+        let current = Self::read(replaced)?;
+        // A node that has lost its database has a header without records, until its custodian returns
+        // them. The backup then has the only copy of the changes that the custodian never confirmed.
+        if current.own.has_rows(DEPOSITOR)
+            && (current.own.has_rows(RECORDS) || !self.own.has_rows(DEPOSITOR))
+        {
+            (self.own, self.collections) = (current.own, current.collections);
+        }
+        self.accepted.retain(|own| {
+            current.accepted.iter().all(|other| other.id != own.id || other.key.is_none())
+        });
+        self.stored =
+            replaced.read_tables(&[ACCOUNTS.name(), COPY_KEYS.name(), HELD_ROWS.name()])?;
+        self.recovery = replaced.load(RECOVERY_DOCUMENT)?;
+        Ok(())
+    }
+
+    /// Returns the number of accepted deposits.
+    pub fn count_accepted(&self) -> usize {
+        self.accepted.len()
+    }
+
+    /// Returns whether it has the rows of a depositor.
+    pub fn has_depositor(&self) -> bool {
+        self.own.has_rows(DEPOSITOR)
+    }
+
+    /// Returns whether it has the accounts of a replaced state.
+    pub fn has_accounts(&self) -> bool {
+        self.stored.has_rows(ACCOUNTS)
+    }
+
+    /// Returns whether `replaced` has a deposit, on its disk or on an absent one, that is not among
+    /// the accepted ones.
+    pub fn lacks_deposit_of(&self, replaced: &StateReader) -> Result<bool, Error> {
+        let accounts = replaced.read_tables(&[ACCOUNTS.name()])?.load_rows(ACCOUNTS)?;
+        let entries = fs::read_dir(replaced.path().join(DEPOSIT_DIRECTORY)).into_iter().flatten();
+        let names = entries.flatten().filter(|entry| list_content_files(&entry.path()).count() > 0);
+        let mut names = (names.map(|entry| entry.file_name().to_string_lossy().into_owned()))
+            .chain(accounts.iter().map(|(id, _)| id.to_string()));
+        Ok(names.any(|name| self.accepted.iter().all(|own| own.id.to_string() != name)))
     }
 
     /// Stores the deposits in the newly created `directory`.
@@ -69,6 +123,8 @@ impl DepositBackup {
                 changes.put(COPY_KEYS, &id, &key);
             }
         }
-        directory.commit(changes)
+        changes.append(self.stored.into());
+        directory.commit(changes)?;
+        self.recovery.map_or(Ok(()), |document| directory.save(RECOVERY_DOCUMENT, &document))
     }
 }

@@ -14,7 +14,7 @@ use super::tables::{ACCOUNTS, COPY_KEYS, CopyKey, DEPOSITOR};
 use crate::directory::DEPOSIT_DIRECTORY;
 use crate::{Changeset, CopyStore, DataDirectory, Error};
 
-const NAME: &str = "deposit-recovery";
+pub(super) const NAME: &str = "deposit-recovery";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Recovery {

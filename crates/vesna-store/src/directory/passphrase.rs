@@ -81,13 +81,23 @@ pub fn seal_archive(plaintext: &[u8], passphrase: &str, path: &Path) -> Result<V
     seal_file(Format::ARCHIVE, ARCHIVE_LABEL, plaintext, passphrase, path)
 }
 
-/// Reverses [`seal_archive`] for the `content` that was read from `path`.
+/// Like [`seal_archive`], for a backup.
+pub fn seal_backup(plaintext: &[u8], passphrase: &str, path: &Path) -> Result<Vec<u8>, Error> {
+    seal_file(Format::BACKUP, ARCHIVE_LABEL, plaintext, passphrase, path)
+}
+
+/// Returns whether `content` starts as a result of [`seal_archive`] or [`seal_backup`] does.
+pub fn is_archive(content: &[u8]) -> bool {
+    Format::ARCHIVE.has_kind(content) == Some(true)
+}
+
+/// Reverses [`seal_archive`] or [`seal_backup`] for the `content` that was read from `path`.
 pub fn unseal_archive(
     content: &[u8],
     passphrase: &str,
     path: &Path,
 ) -> Result<Zeroizing<Vec<u8>>, Error> {
-    let (_, body) = Format::ARCHIVE.split_header(content, path)?;
+    let (_, body) = Format::BACKUP.split_header(content, path)?;
     let sealed = verify_checksum(ARCHIVE_LABEL, body, path)?;
     Cipher::open_with_passphrase(ARCHIVE_LABEL, &sealed, passphrase, path)
 }

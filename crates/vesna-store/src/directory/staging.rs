@@ -1,16 +1,15 @@
-//! Replaces the files of a data directory by their encrypted copies.
+//! Replaces the files of a data directory by their encrypted copies, or by those of a restore.
 //!
-//! Encrypted copies of all files are written to [`STAGING`]. Renaming that to [`STAGED`] is the
-//! commit: before it the directory opens without the passphrase, and after it the next open
-//! finishes the replacement.
+//! The new files are written to [`STAGING`]. Renaming that to [`STAGED`] is the commit: before it
+//! the directory opens as it was, and after it the next open finishes the replacement.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use super::{
-    DataDirectory, PARTIAL_DIRECTORY, PASSPHRASE, TREE_DIRECTORY, build_file_path,
-    delete_content_files, list_content_files, list_files,
+    DEPOSIT_DIRECTORY, DataDirectory, EXTENSION, LOCK_FILE, PARTIAL_DIRECTORY, PASSPHRASE,
+    TREE_DIRECTORY, build_file_path, delete_content_files, list_content_files, list_files,
 };
 use crate::atomic_file::{self, WriteMode, overwrite_file};
 use crate::content_file;
@@ -21,6 +20,9 @@ use crate::{Error, platform};
 
 pub(crate) const STAGING: &str = "staging";
 pub(crate) const STAGED: &str = "staged";
+
+/// Starts the name of each subdirectory with a replaced state that the restore could not decrypt.
+const RETAINED_PREFIX: &str = "replaced-";
 
 /// The subdirectories whose files are named after a content hash, and encrypted by the master key.
 pub(crate) const CONTENT_DIRECTORIES: [&str; 2] = [TREE_DIRECTORY, PARTIAL_DIRECTORY];
@@ -40,9 +42,12 @@ pub(crate) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
     };
     let flush =
         |path: &Path| platform::sync_directory(path).allow_missing().add_context("flush", path);
-    // Until the master key has moved, every file outside `staged` is plaintext.
+    // Until the master key has moved, every file outside `staged` belongs to the replaced state.
     let staged_key_path = build_file_path(&staged, PASSPHRASE);
     if staged_key_path.exists() {
+        if let Some(staged_path) = list_retained_directories(&staged)?.pop() {
+            retain_files(directory, &staged_path)?;
+        }
         for path in list_files(directory)? {
             let file = File::options().write(true).open(&path);
             file.and_then(overwrite_file).add_context("overwrite", &path)?;
@@ -61,8 +66,63 @@ pub(crate) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
         flush(&directory.join(name))?;
     }
     list_files(&staged)?.iter().try_for_each(|path| move_file(path))?;
+    // The caller's files may be symbolic links in `directory`, which a rename would replace.
+    for path in list_entries(&staged)? {
+        if path.is_file() && !path.ends_with(LOCK_FILE) {
+            let target = directory.join(path.file_name().unwrap_or_default());
+            (fs::read(&path).and_then(|content| atomic_file::replace_file(&target, &content)))
+                .add_context("write", &target)?;
+        }
+    }
+    for path in list_entries(&staged.join(DEPOSIT_DIRECTORY))? {
+        let target = directory.join(path.strip_prefix(&staged).unwrap_or(&path));
+        // A deposit whose disk is absent is off, and must not keep the node from starting.
+        let _ = platform::create_durable_directory(&target);
+    }
     flush(directory)?;
-    fs::remove_dir_all(&staged).add_context("delete", &staged)
+    fs::remove_dir_all(&staged).add_context("delete", &staged)?;
+    // The replacement is complete, so a failure must not be reported as its own.
+    let _ = flush(directory);
+    Ok(())
+}
+
+/// Moves the node's files in `directory`, and those in `staged_path`, to the subdirectory of
+/// `directory` that has the name of `staged_path`.
+fn retain_files(directory: &Path, staged_path: &Path) -> Result<(), Error> {
+    let target = directory.join(staged_path.file_name().unwrap_or_default());
+    platform::create_durable_directory(&target).add_context("create", &target)?;
+    for path in list_files(directory)?.into_iter().chain(list_entries(staged_path)?) {
+        let name = path.file_name().unwrap_or_default();
+        fs::rename(&path, target.join(name)).add_context("rename", &path)?;
+    }
+    [&target, directory]
+        .into_iter()
+        .try_for_each(|path| platform::sync_directory(path).add_context("flush", path))
+}
+
+/// Returns the name of a subdirectory for a replaced state, which `directory` does not have.
+pub(super) fn choose_retained_name(directory: &Path) -> String {
+    let mut names = (1..).map(|number| format!("{RETAINED_PREFIX}{number}.{EXTENSION}"));
+    names.find(|name| !directory.join(name).exists()).unwrap_or_default()
+}
+
+fn list_retained_directories(directory: &Path) -> Result<Vec<PathBuf>, Error> {
+    let is_retained = |name: &str| {
+        let number = name.strip_prefix(RETAINED_PREFIX).and_then(|rest| rest.split_once('.'));
+        number.is_some_and(|(number, rest)| number.parse::<u32>().is_ok() && rest == EXTENSION)
+    };
+    let mut paths = list_entries(directory)?;
+    paths.retain(|path| {
+        path.file_name().and_then(|name| name.to_str()).is_some_and(is_retained) && path.is_dir()
+    });
+    Ok(paths)
+}
+
+/// Returns the paths in `directory`, which may be absent.
+fn list_entries(directory: &Path) -> Result<Vec<PathBuf>, Error> {
+    let entries = fs::read_dir(directory).allow_missing().add_context("list", directory)?;
+    let paths = entries.into_iter().flatten().map(|entry| Ok(entry?.path()));
+    paths.collect::<io::Result<_>>().add_context("list", directory)
 }
 
 /// Renames `source`, or copies it if `target` is in a subdirectory on another disk.
@@ -78,10 +138,11 @@ fn move_across_disks(source: &Path, target: &Path) -> io::Result<()> {
     }
 }
 
-/// Returns the directories that an interrupted [`crate::add_passphrase`] has left in `directory`.
+/// Returns the subdirectories of `directory` with a staged or a replaced state.
 pub(crate) fn list_directories(directory: &Path) -> impl Iterator<Item = PathBuf> {
     let paths = [STAGING, STAGED].map(|name| build_file_path(directory, name));
-    paths.into_iter().filter(|path| path.is_dir())
+    let retained_paths = list_retained_directories(directory).unwrap_or_default();
+    paths.into_iter().filter(|path| path.is_dir()).chain(retained_paths)
 }
 
 /// Encrypts the unfinished downloads that release 0.1.0 left as plaintext in spite of a passphrase.

@@ -1,5 +1,6 @@
 //! The part of a backup that keeps a restored node from offering or trusting more than before.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -7,8 +8,9 @@ use vesna_proto::ContentHash;
 
 use super::Library;
 use super::collections::StatementBackup;
-use super::state::{BACKUP_TABLES, PUBLICATIONS, Publication};
-use crate::{Changeset, DataDirectory, Error, SealedSnapshot, Snapshot};
+use super::state::{BACKUP_TABLES, EXCLUSIONS, KEY, PUBLICATIONS, Publication};
+use crate::directory::StateReader;
+use crate::{Changeset, DataDirectory, Error, Snapshot};
 
 /// What the user has left out, and the redirects and revocations that the node knows or offers.
 #[derive(Default, Serialize, Deserialize)]
@@ -26,17 +28,48 @@ pub struct LibraryBackup {
 }
 
 impl LibraryBackup {
-    /// Reads it from `data_directory`, whose node may be running.
-    pub fn read(data_directory: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
-        let snapshot = SealedSnapshot::read(data_directory, &[PUBLICATIONS.name()])?;
-        let rows = snapshot.open(passphrase)?.load_rows(PUBLICATIONS)?;
+    /// Reads it from a data directory.
+    pub fn read(reader: &StateReader) -> Result<Self, Error> {
+        let rows = reader.read_tables(&[PUBLICATIONS.name()])?.load_rows(PUBLICATIONS)?;
         let waiting = rows.into_iter().flat_map(|((), all)| all).filter(|own| !own.is_due);
         Ok(Self {
             publications: waiting.map(|own| Publication { is_restored: true, ..own }).collect(),
-            rows: SealedSnapshot::read(data_directory, &BACKUP_TABLES)?.open(passphrase)?,
+            rows: reader.read_tables(&BACKUP_TABLES)?,
             restrictions: None,
-            statements: StatementBackup::read(data_directory, passphrase)?,
+            statements: StatementBackup::read(reader)?,
         })
+    }
+
+    /// Adds the restrictions of `current`, the library that the restore replaces.
+    pub fn merge(&mut self, current: Self) -> Result<(), Error> {
+        self.statements.merge(current.statements);
+        let is_replaced = |own: &Publication| {
+            current.publications.iter().any(|it| it.path == own.path && it.hash == own.hash)
+        };
+        self.publications.retain(|own| !is_replaced(own));
+        self.publications.extend(current.publications);
+        let [own_key, current_key] = [&self.rows, &current.rows].map(|rows| rows.load_rows(KEY));
+        if own_key?.pop().zip(current_key?.pop()).is_some_and(|(own, current)| own != current) {
+            return Ok(());
+        }
+        let mut own_exclusions = HashMap::<_, _>::from_iter(self.rows.load_rows(EXCLUSIONS)?);
+        let mut changes = Changeset::default();
+        for (content, mut exclusion) in current.rows.load_rows(EXCLUSIONS)? {
+            if let Some(own) = own_exclusions.remove(&content) {
+                exclusion.paths.extend(own.paths);
+                exclusion.paths.sort_unstable();
+                exclusion.paths.dedup();
+                changes.put(EXCLUSIONS, &content, &exclusion);
+            }
+        }
+        self.rows.append(current.rows);
+        self.add_rows(changes);
+        Ok(())
+    }
+
+    /// Adds the rows that `changes` puts.
+    pub fn add_rows(&mut self, changes: Changeset) {
+        self.rows.append(Snapshot::from_changes(changes));
     }
 
     /// Stores it durably in `directory`, which has no library yet.

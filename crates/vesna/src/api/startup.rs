@@ -20,7 +20,7 @@ use crate::setup::{self, StartupError, StartupRequest};
 use crate::wipe::{self, DownloadRecords, WipeReport};
 use crate::{autostart, config};
 
-/// Holds, in hexadecimal, the largest backup that `vesna backup import` reads.
+/// Holds a backup of 128 MiB in hexadecimal. `vesna backup import` reads a larger one.
 const MAX_REQUEST_LEN: usize = 257 * 1024 * 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,17 @@ pub struct Autostart {
 pub struct AutostartStatus {
     pub is_enabled: bool,
     pub has_service: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupConfirmation {
+    pub key: vesna_store::PublisherKey,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BackupState {
+    pub has_lost_history: bool,
 }
 
 /// What the handlers share while no node runs.
@@ -92,6 +103,8 @@ pub(super) fn build_router() -> AppRouter {
                 .post(unlock_pages)
                 .layer(DefaultBodyLimit::max(MAX_REQUEST_LEN)),
         )
+        .route("/api/backup/state", get(get_backup_state))
+        .route("/api/backup/confirm", post(confirm_backup))
         .route("/api/lock", post(lock_pages))
         .route("/api/autostart", get(get_autostart).put(set_autostart))
 }
@@ -133,6 +146,16 @@ async fn start_node(
     .await
 }
 
+/// A node that lacks the records of some downloads lacks the decisions of the same time.
+async fn get_backup_state(app: App) -> Json<BackupState> {
+    let has_lost_history = vesna_store::has_unrecorded_downloads(&app.data_directory.lock().await);
+    Json(BackupState { has_lost_history })
+}
+
+async fn confirm_backup(app: App, Input(request): Input<BackupConfirmation>) -> JsonResult<()> {
+    Ok(Json(app.node.confirm_backup(request.key).await?))
+}
+
 async fn lock_pages(app: App) -> Json<()> {
     // A passphrase that is being added replaces the node.
     let is_encrypted = vesna_store::has_passphrase(&app.data_directory.lock().await);
@@ -148,15 +171,13 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
     run_to_completion(move || {
         let directory = app.data_directory.blocking_lock();
         if let Some(backup) = &request.backup {
-            let passphrase = request.get_passphrase();
-            let listen = app.node.get_status().wait()?.listen;
-            let mut plan =
-                setup::plan_restore(&directory, backup, passphrase, Some(listen.port()))?;
-            plan.check_replaced_node(&app.node)?;
-            plan.stop_replaced_node(&app.node)?;
-            let node = setup::start_restored_node(&directory, plan, backup, passphrase)
-                .map_err(convert_error)?;
-            *app.successor.blocking_lock() = Some(node);
+            let (passphrase, successor) =
+                (request.get_passphrase(), &mut app.successor.blocking_lock());
+            let is_locked = app.guard.is_page_locked();
+            setup::restore_running_node(
+                &directory, &app.node, is_locked, backup, passphrase, successor,
+            )
+            .map_err(convert_error)?;
         } else {
             check_repeated_request(&app.node, &request)?;
         }

@@ -213,6 +213,7 @@ pub(super) fn run_command(
 
 /// Says who will serve a new share.
 pub(super) fn print_serving_notice(client: &Client) -> Result<()> {
+    super::backup::report_lost_history(client)?;
     print_notice(if has_custodian(client)? {
         "Only your custodian serves your library; `vesna deposit status` shows from when."
     } else {

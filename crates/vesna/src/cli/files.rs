@@ -1,6 +1,6 @@
 //! The small files that commands export and import: backups, keys and revocations.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use super::make_absolute;
 use crate::paths::stage_file;
 
-/// Above the size of a backup with the most friends, and with half a million withdrawn files.
-const MAX_FILE_LEN: u64 = 128 * 1024 * 1024;
+/// Far above the size of a key or a revocation.
+const MAX_FILE_LEN: u64 = 16 * 1024 * 1024;
 
 /// A file that appears under its name only when it is complete, and replaces no other.
 pub(super) struct NewFile(PathBuf);
@@ -25,9 +25,12 @@ impl NewFile {
         Ok(file)
     }
 
-    /// Returns when `content` is on disk under the file's name.
+    /// Returns when `content` is on disk under the file's name, and has been read back.
     pub(super) fn save(self, content: &[u8]) -> Result<()> {
-        vesna_store::create_file(&self.0, content).with_context(|| self.describe_failure())
+        vesna_store::create_file(&self.0, content).with_context(|| self.describe_failure())?;
+        let stored = fs::read(&self.0).with_context(|| self.describe_failure())?;
+        ensure!(stored == content, "{}: the disk returns other content", self.describe_failure());
+        Ok(())
     }
 
     fn describe_failure(&self) -> String {
@@ -38,7 +41,22 @@ impl NewFile {
 pub(super) fn read_small_file(path: &Path) -> Result<Vec<u8>> {
     let (path, mut content) = (make_absolute(path)?, Vec::new());
     File::open(&path)
-        .and_then(|file| file.take(MAX_FILE_LEN).read_to_end(&mut content))
+        .and_then(|file| file.take(MAX_FILE_LEN + 1).read_to_end(&mut content))
         .with_context(|| format!("cannot read {}", path.display()))?;
+    let is_complete = content.len() as u64 <= MAX_FILE_LEN;
+    ensure!(is_complete, "cannot read {}: it has over {MAX_FILE_LEN} bytes", path.display());
     Ok(content)
+}
+
+/// Reads a backup, whose size has no limit. Of any other file it reads only the start.
+pub(super) fn read_backup_file(path: &Path) -> Result<Vec<u8>> {
+    let read_content = || {
+        let (mut file, mut content) = (File::open(path)?, Vec::new());
+        file.by_ref().take(4096).read_to_end(&mut content)?;
+        if vesna_store::deposit_tables::restore::is_archive(&content) {
+            file.read_to_end(&mut content)?;
+        }
+        std::io::Result::Ok(content)
+    };
+    read_content().with_context(|| format!("cannot read {}", path.display()))
 }

@@ -82,7 +82,15 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
     process::forbid_memory_dumps().context("cannot disable core dumps")?;
     vesna_store::isolate_tag_parsers("read-tags");
     let format = if json { Format::Json } else { Format::Text };
-    let find_directory = || find_data_directory(data_directory.as_deref());
+    // A wipe destroys both states of an interrupted restore, and must not wait or fail for it.
+    let is_wipe = matches!(command, Command::Wipe(_));
+    let find_directory = || {
+        let directory = find_data_directory(data_directory.as_deref())?;
+        if !is_wipe {
+            vesna_store::deposit_tables::restore::finish_replacement(&directory)?;
+        }
+        anyhow::Ok(directory)
+    };
     let find_existing_directory = || {
         let directory = find_directory()?;
         ensure!(
@@ -98,6 +106,13 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         || connect().and_then(|client| entry::report_missing_entry(&client).map(|()| client));
 
     let undecided = classify_command(&command);
+    let may_create_key = matches!(
+        command,
+        Command::Collection(CollectionCommand::Create { .. })
+            | Command::Catalog(CatalogCommand::Create { .. })
+            | Command::Publish(_)
+            | Command::Publisher(_)
+    );
     match command {
         Command::Start(arguments) => start::start_application(find_directory()?, arguments),
         Command::Init(arguments) => lifecycle::init_node(&find_directory()?, arguments),
@@ -160,6 +175,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
             write_stdout(&script)
         }
     }?;
+    if may_create_key && format == Format::Text {
+        backup::report_unsaved_key(&connect()?);
+    }
     undecided.map_or(Ok(()), |undecided| {
         catalog::check_catalogs(&connect()?.without_timeout(), undecided, format)
     })

@@ -82,6 +82,9 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
                     directory's disk";
         rows.push(("Warning", text.to_owned()));
     }
+    if status.has_unsaved_publishing_key {
+        rows.push(("Warning", super::backup::UNSAVED_KEY_WARNING.to_owned()));
+    }
     rows.extend(share::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
     rows.extend(collection::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
     rows.extend(find_warning(client).map(|text| ("Warning", text)));

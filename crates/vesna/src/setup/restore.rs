@@ -1,17 +1,27 @@
-//! Decides the settings of a restored node, and creates its data directory.
+//! Decides the settings of a restored node, and commits its state.
 //!
 //! A backup cannot know which consent was withdrawn after it was made. So it turns on no serving
 //! by itself, and of two limits the stricter one holds.
 
 use std::net::{Ipv6Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use vesna_node::{Config, Handle, OpenedBackup};
-use vesna_store::WipeMarkers;
+use vesna_node::{Config, OpenedBackup, RestoreLoss};
+use vesna_store::deposit_tables::restore::{Replacement, StateReader};
 
-use super::{ListenRequest, StartupError, create_directory, propose_config};
+use super::{ListenRequest, StartupError, check_no_identity, propose_config};
 use crate::config;
+
+/// The state that a restore finds in the data directory.
+#[derive(Clone, Copy)]
+pub(crate) enum ReplacedState<'a> {
+    Absent,
+    /// Its keys and restrictions join those of the backup.
+    Readable(&'a StateReader),
+    /// The user cannot open it, and it may have the only copy of a key, so it moves to a subdirectory.
+    Encrypted,
+}
 
 /// A restore that has changed nothing yet.
 pub(crate) struct RestorePlan {
@@ -21,8 +31,8 @@ pub(crate) struct RestorePlan {
     base: Config,
     new: Config,
     is_mirror_resumed: bool,
-    /// Those of the replaced node, whose files may remain on an absent disk.
-    wipe_markers: WipeMarkers,
+    /// In place of a download directory of the backup's that this computer cannot use.
+    local_download_directory: PathBuf,
 }
 
 impl RestorePlan {
@@ -35,7 +45,7 @@ impl RestorePlan {
         let local_text = config::read_text(data_directory)?;
         let (stored, local) = propose_config(data_directory, listen)?;
         config::check_proxy_line(data_directory, local_text.as_deref().unwrap_or_default())?;
-        let wipe_markers = WipeMarkers::read(data_directory);
+        let local_download_directory = local.download_directory.clone();
         let Some(text) = backup.get_settings().map(str::to_owned) else {
             return Ok(Self {
                 backup,
@@ -43,7 +53,7 @@ impl RestorePlan {
                 base: stored,
                 new: local,
                 is_mirror_resumed: false,
-                wipe_markers,
+                local_download_directory,
             });
         };
         let base = config::load_text(data_directory, &text).context("the backup's settings")?;
@@ -60,8 +70,14 @@ impl RestorePlan {
             relay: base.relay && local.relay,
             port_mapping: base.port_mapping && (local.port_mapping || local_text.is_none()),
             share_downloads: base.share_downloads && local.share_downloads,
+            lan_discovery: base.lan_discovery && local.lan_discovery,
             mirror_quota_bytes: local.mirror_quota_bytes,
-            ..base.clone()
+            // Every field is named, so that a new setting needs a rule.
+            listen: base.listen,
+            advertised_addresses: base.advertised_addresses.clone(),
+            proxy: base.proxy.clone(),
+            download_directory: base.download_directory.clone(),
+            language: base.language.clone(),
         };
         if listen.is_some() {
             new.listen.set_port(local.listen.port());
@@ -80,6 +96,7 @@ impl RestorePlan {
         if !local.proxy.is_empty() {
             new.proxy = local.proxy;
         }
+        new.lan_discovery &= new.proxy.trim().is_empty();
         // The path may be one of another computer.
         if !base.download_directory.is_dir() {
             new.download_directory = local.download_directory;
@@ -90,7 +107,7 @@ impl RestorePlan {
             base,
             new,
             is_mirror_resumed: false,
-            wipe_markers,
+            local_download_directory,
         })
     }
 
@@ -112,26 +129,26 @@ impl RestorePlan {
         }
     }
 
-    /// Fails if replacing the running `node` would destroy deposits, or a publishing key's only copy.
-    pub(crate) fn check_replaced_node(&self, node: &Handle) -> Result<(), vesna_node::Error> {
-        // A deposit without files counts too, since its disk may be absent.
-        if !node.get_deposit_status().wait()?.stored.is_empty() {
-            return Err(StartupError::RestoreDestroysDeposits.into());
+    /// Fails if the restore would lose a deposit or the only copy of a publishing key of `replaced`.
+    pub(crate) fn check_replaced_state(
+        &self,
+        replaced: &StateReader,
+    ) -> Result<(), vesna_node::Error> {
+        match self.backup.find_loss(replaced)? {
+            None => Ok(()),
+            Some(RestoreLoss::Deposit) => Err(StartupError::RestoreDestroysDeposits.into()),
+            Some(RestoreLoss::PublishingKey) => Err(StartupError::RestoreDestroysKey.into()),
         }
-        if node.has_only_key_copy(&self.backup).wait()? {
-            return Err(StartupError::RestoreDestroysKey.into());
-        }
-        Ok(())
     }
 
-    /// Stops the running `node`, and keeps its downloads known to the restored one.
-    pub(crate) fn stop_replaced_node(&mut self, node: &Handle) -> Result<(), vesna_node::Error> {
-        let is_own_backup = node.is_own_backup(&self.backup).wait()?;
-        let records = node.get_download_records().wait()?;
-        node.copy_proxies(&mut self.backup)?;
-        node.shut_down().wait()?;
-        self.backup.merge_downloads(records.export_inventory(), is_own_backup);
-        Ok(())
+    /// Returns whether the backup has the identity of `replaced`.
+    pub(crate) fn has_identity_of(&self, replaced: &StateReader) -> Result<bool> {
+        Ok(self.backup.has_identity_of(replaced)?)
+    }
+
+    /// Fails if the restored node would refuse its settings.
+    pub(crate) fn check_settings(&self) -> Result<(), vesna_node::Error> {
+        self.new.check_values()
     }
 
     /// Returns whether the backup has `share_downloads` on, and the restored node has it off.
@@ -139,16 +156,60 @@ impl RestorePlan {
         self.base.share_downloads && !self.new.share_downloads
     }
 
-    /// Creates `data_directory`, encrypted under `passphrase`, and returns the number of friends.
-    pub(crate) fn apply(self, data_directory: &Path, passphrase: &str) -> Result<usize> {
-        let directory = create_directory(data_directory, Some(passphrase))?;
-        let Self { mut backup, base_text, base, new, is_mirror_resumed, wipe_markers } = self;
-        wipe_markers.save(&directory)?;
+    /// Gives `data_directory` the restored state, encrypted under `passphrase`, and returns the
+    /// number of friends. A failure or a crash leaves either that state or `replaced` whole.
+    pub(crate) fn apply(
+        mut self,
+        data_directory: &Path,
+        passphrase: &str,
+        replaced: ReplacedState<'_>,
+    ) -> Result<usize> {
+        self.check_settings()?;
+        let replacement =
+            Replacement::begin(data_directory, passphrase).map_err(vesna_node::Error::from)?;
+        if self.new.mirror_quota_bytes == 0 {
+            self.backup.remove_mirror_key();
+        }
+        match replaced {
+            // Another process may have created one before the lock was taken.
+            ReplacedState::Absent => check_no_identity(data_directory)?,
+            ReplacedState::Readable(reader) => {
+                self.check_replaced_state(reader)?;
+                self.backup.merge(reader)?;
+            }
+            ReplacedState::Encrypted => {
+                let path = replacement.retain_replaced_state().map_err(vesna_node::Error::from)?;
+                if let Some(text) = config::read_text(data_directory)? {
+                    config::save_text(&path, &text)?;
+                }
+            }
+        }
+        let Self {
+            mut backup,
+            base_text,
+            base,
+            mut new,
+            is_mirror_resumed,
+            local_download_directory,
+        } = self;
         if (base.mirror_quota_bytes > 0 || new.mirror_quota_bytes > 0) && !is_mirror_resumed {
             backup.remove_catalog();
         }
-        config::save_changed_text(data_directory, base_text.as_deref(), &base, &new, &[])?;
-        Ok(backup.restore(&directory)?)
+        let check_directory = |path: &Path| match path.exists() {
+            true => vesna_store::check_download_directory(replacement.current(), path),
+            false => Ok(()),
+        };
+        if check_directory(&new.download_directory).is_err() {
+            new.download_directory = local_download_directory;
+            check_directory(&new.download_directory).map_err(vesna_node::Error::from)?;
+        }
+        let text =
+            config::build_changed_text(data_directory, base_text.as_deref(), &base, &new, &[])?;
+        config::check_writable(data_directory)?;
+        config::save_text(replacement.staged().path(), &text)?;
+        let friend_count = backup.restore(&replacement)?;
+        replacement.commit().map_err(vesna_node::Error::from)?;
+        Ok(friend_count)
     }
 }
 

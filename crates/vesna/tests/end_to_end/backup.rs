@@ -1,6 +1,9 @@
 //! Exporting and importing an identity.
 
 mod catch_up;
+#[cfg(target_os = "linux")]
+mod crash_points;
+mod replacement;
 
 use std::fs;
 
@@ -48,7 +51,12 @@ fn imported_identity_contacts_only_the_friends_that_the_user_confirms() {
 
     copy.write_file("wrong.txt", b"other words");
     copy.expect_failure(&["backup", "import", "backup", "--passphrase-file", "wrong.txt"], "wrong");
-    copy.expect_failure(&[&["backup", "import", "wrong.txt"][..], &PASSPHRASE].concat(), "damaged");
+    copy.expect_failure(
+        &[&["backup", "import", "wrong.txt"][..], &PASSPHRASE].concat(),
+        "not a backup",
+    );
+    copy.write_file("truncated", &copy.read_file("backup")[..100]);
+    copy.expect_failure(&[&["backup", "import", "truncated"][..], &PASSPHRASE].concat(), "damaged");
     import_and_run(&mut copy);
     copy.expect_failure(
         &[&["backup", "import", "backup"][..], &PASSPHRASE].concat(),
@@ -134,6 +142,32 @@ fn backup_of_a_stopped_publisher_has_its_custodian() {
 }
 
 #[test]
+fn node_asks_for_a_backup_until_one_has_its_publishing_key() {
+    for is_running in [true, false] {
+        let mut node = TestNode::start();
+        let is_unsaved =
+            |node: &TestNode| node.query_json(&["status"])[0]["has_unsaved_publishing_key"] == true;
+        export_to_new_home(&node);
+        fs::remove_file(node.resolve_path("backup")).unwrap();
+        node.share_file("a.mp3", b"a");
+        assert!(!is_unsaved(&node));
+        let output = node.build_command(&["collection", "create", "radio", "--sign"]).output();
+        assert!(String::from_utf8(output.unwrap().stderr).unwrap().contains("backup export"));
+        assert!(is_unsaved(&node) && node.expect_success(&["status"]).contains("backup export"));
+
+        if !is_running {
+            node.stop_process();
+        }
+        let mut copy = export_to_new_home(&node);
+        if !is_running {
+            node.run(&[]);
+        }
+        import_and_run(&mut copy);
+        assert!(!is_unsaved(&node) && !is_unsaved(&copy));
+    }
+}
+
+#[test]
 fn white_space_around_a_passphrase_is_no_part_of_it() {
     let node = TestNode::new();
     node.write_file("saved.txt", b"five random words \r\n");
@@ -145,4 +179,16 @@ fn white_space_around_a_passphrase_is_no_part_of_it() {
         fs::remove_dir_all(node.resolve_path("data")).unwrap();
         node.expect_success(&["backup", "import", "backup", "--passphrase-file", path]);
     }
+}
+
+#[test]
+fn backup_of_over_128_mib_is_imported() {
+    let node = TestNode::new();
+    node.init(&[]);
+    // A comment in the settings stands for the manifest of 150,000 deposited files.
+    let comment = format!("version = 2\n# {}\n", "x".repeat(129 << 20));
+    node.write_file("data/config.toml", comment.as_bytes());
+    let copy = export_to_new_home(&node);
+    copy.expect_success(&[&["backup", "import", "backup"][..], &PASSPHRASE].concat());
+    assert!(copy.read_file("data/config.toml").len() >= comment.len());
 }

@@ -38,12 +38,12 @@ pub(crate) fn restore_from_page(
 }
 
 #[test]
-fn page_restore_is_refused_while_the_node_stores_a_deposit() {
+fn page_restore_of_another_identity_is_refused_while_the_node_stores_a_deposit() {
     let [publisher, custodian] = &start_line();
     let hash = publisher.share_file("Эфир.mp3", b"only copy");
     deposits::start_deposit(publisher, custodian);
     deposits::wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
-    let copy = export_to_new_home(custodian);
+    let copy = export_to_new_home(&TestNode::start());
     let error = restore_from_page(custodian, &copy, json!({ "resume_mirror": true }))
         .expect_err("the restore destroyed the deposit");
     assert!(error.to_string().contains("vesna deposit delete"), "{error}");
@@ -82,36 +82,31 @@ fn page_restore_before_the_passphrase_keeps_a_deposit() {
     custodian.run_from_page();
     let startup: Value = connect_client(&custodian).get("startup").unwrap();
     assert_eq!(startup["state"], "locked");
-    let error = restore_from_page(&custodian, &copy, json!({ "resume_mirror": true }))
-        .expect_err("the restore destroyed the deposit");
-    assert!(error.to_string().contains("deposit"), "{error}");
+    restore_from_page(&custodian, &copy, json!({ "resume_mirror": true })).unwrap();
     custodian.stop_process();
     custodian.run(&["--passphrase-file", "passphrase.txt"]);
     wait_until(|| deposits::get_status(&custodian)["stored"][0]["file_count"] == 1);
 }
 
 #[test]
-fn page_restore_is_refused_while_the_node_has_the_only_copy_of_a_publishing_key() {
-    for is_exported in [false, true] {
-        let node = TestNode::start();
-        let early_copy = export_to_new_home(&node);
-        node.share_file("Эфир.mp3", b"episode");
-        node.expect_success(&["collection", "create", "radio", "--sign"]);
-        let key = node.query_json(&["publisher", "key"]);
-        let error = restore_from_page(&node, &early_copy, json!({}))
-            .expect_err("the restore destroyed the key");
-        assert!(error.to_string().contains("vesna publisher export"), "{error}");
-        assert_eq!(node.query_json(&["publisher", "key"]), key);
-        if is_exported {
-            let export = ["publisher", "export", "key", "--key-passphrase-file", "passphrase.txt"];
-            node.expect_success(&export);
-            restore_from_page(&node, &early_copy, json!({})).unwrap();
-        } else {
-            fs::remove_file(node.resolve_path("backup")).unwrap();
-            restore_from_page(&node, &export_to_new_home(&node), json!({})).unwrap();
-            assert_eq!(node.query_json(&["publisher", "key"]), key);
-        }
-    }
+fn page_restore_never_loses_the_only_copy_of_a_publishing_key() {
+    let node = TestNode::start();
+    let early_copy = export_to_new_home(&node);
+    let other_copy = export_to_new_home(&TestNode::start());
+    node.share_file("Эфир.mp3", b"episode");
+    node.expect_success(&["collection", "create", "radio", "--sign"]);
+    let key = node.query_json(&["publisher", "key"]);
+    restore_from_page(&node, &early_copy, json!({})).unwrap();
+    assert_eq!(node.query_json(&["publisher", "key"]), key);
+
+    let error = restore_from_page(&node, &other_copy, json!({}))
+        .expect_err("the restore destroyed the key");
+    assert!(error.to_string().contains("vesna publisher export"), "{error}");
+    assert_eq!(node.query_json(&["publisher", "key"]), key);
+    let export = ["publisher", "export", "key", "--key-passphrase-file", "passphrase.txt"];
+    node.expect_success(&[&export[..], &PASSPHRASE].concat());
+    restore_from_page(&node, &other_copy, json!({})).unwrap();
+    assert!(!node.build_command(&["publisher", "key"]).output().unwrap().status.success());
 }
 
 #[test]

@@ -105,6 +105,7 @@
  * @property {number} held_friend_count
  * @property {boolean} is_key_save_failing
  * @property {boolean} has_unsaved_withdrawal
+ * @property {boolean} has_unsaved_publishing_key
  * @property {boolean} is_clock_wrong
  * @property {number} month_bytes
  * @property {"available" | "relaying_stopped" | "exhausted"} quota_state

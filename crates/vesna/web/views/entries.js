@@ -126,6 +126,8 @@ function listAlerts(current) {
     alerts.push([translate("shares.unsaved"), "#library", "nav.library"]);
   if (current.is_key_save_failing)
     alerts.push([translate("alert.keySave"), "#settings", "nav.settings"]);
+  if (current.has_unsaved_publishing_key)
+    alerts.push([translate("backup.unsavedKey"), "#settings", "nav.settings"]);
   if (current.held_friend_count > 0)
     alerts.push([translate("alert.held"), "#friends", "alert.review"]);
   if (current.quota_state === "exhausted")

@@ -14,7 +14,7 @@ import {
 } from "../lib/widgets.js";
 import { openWipeDialog } from "./wipe.js";
 
-/** In bytes, as for `vesna backup import`. */
+/** In bytes. `vesna backup import` reads a larger one. */
 const MAX_BACKUP_SIZE = 128 * 1024 * 1024;
 
 /**
@@ -59,8 +59,8 @@ export function openRestoreDialog(onStart, { isReplacing = false, typedPassphras
       async onSubmit() {
         if (first.value !== second.value) throw new ApiError("passphrases_differ");
         const file = /** @type {File} */ (fileInput.files?.[0]);
-        // The node refuses the start of any larger file as damaged.
-        const bytes = new Uint8Array(await file.slice(0, MAX_BACKUP_SIZE).arrayBuffer());
+        if (file.size > MAX_BACKUP_SIZE) throw new ApiError("backup_too_large");
+        const bytes = new Uint8Array(await file.arrayBuffer());
         const backup = {
           name: file.name,
           content: encodeHex(bytes),

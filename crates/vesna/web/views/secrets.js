@@ -73,8 +73,12 @@ export class SecretsCard {
   #openBackupDialog() {
     const text = createElement("p", {}, translate("backup.text"));
     this.#askPassphrases("backup.make", text, "backup.passphrase", async (body) => {
+      const { own_key: key } = await sendRequest("GET", "/api/publishers");
       const { content } = await sendSecret("/api/backup", body);
       saveFile(BACKUP_FILE_NAME, [decodeHex(content)]);
+      // After a failure, as on a full disk, the page only goes on asking for a backup.
+      if (key) await sendRequest("POST", "/api/backup/confirm", { key }).catch(() => {});
+      showToast(translate("backup.saved", { name: BACKUP_FILE_NAME }));
     });
   }
 

@@ -1,7 +1,6 @@
 //! The redirects, revocations and collections that a backup holds.
 
 use std::collections::HashSet;
-use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
@@ -9,7 +8,8 @@ use vesna_proto::ContentHash;
 use super::following::{KNOWN_EDITIONS, KnownEditions};
 use super::record::Record;
 use super::storage::RECORDS;
-use crate::{Announcement, Changeset, DataDirectory, Edition, Error, SealedSnapshot};
+use crate::directory::StateReader;
+use crate::{Announcement, Changeset, DataDirectory, Edition, EditionKind, Error};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::library) struct StatementBackup {
@@ -20,9 +20,8 @@ pub(in crate::library) struct StatementBackup {
 }
 
 impl StatementBackup {
-    pub(in crate::library) fn read(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
-        let table_names = [KNOWN_EDITIONS.name(), RECORDS.name()];
-        let snapshot = SealedSnapshot::read(path, &table_names)?.open(passphrase)?;
+    pub(in crate::library) fn read(reader: &StateReader) -> Result<Self, Error> {
+        let snapshot = reader.read_tables(&[KNOWN_EDITIONS.name(), RECORDS.name()])?;
         let mut backup = Self::default();
         for ((), known) in snapshot.load_rows(KNOWN_EDITIONS)? {
             backup.known.extend(known.announcements);
@@ -34,6 +33,13 @@ impl StatementBackup {
         backup.known.retain(|found| found.kind.is_statement());
         backup.offered.retain(|found| found.kind.is_statement());
         Ok(backup)
+    }
+
+    pub(in crate::library) fn merge(&mut self, other: Self) {
+        for (own, added) in [(&mut self.known, other.known), (&mut self.offered, other.offered)] {
+            own.retain(|statement| !added.contains(statement));
+            own.extend(added);
+        }
     }
 
     pub(in crate::library) fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {
@@ -58,15 +64,11 @@ pub(crate) struct CollectionBackup(Vec<Record>);
 
 impl CollectionBackup {
     /// Reads the collections that have an edition among `hashes`.
-    pub(crate) fn read(
-        path: &Path,
-        passphrase: Option<&str>,
-        hashes: &HashSet<ContentHash>,
-    ) -> Result<Self, Error> {
+    pub(crate) fn read(reader: &StateReader, hashes: &HashSet<ContentHash>) -> Result<Self, Error> {
         if hashes.is_empty() {
             return Ok(Self::default());
         }
-        let snapshot = SealedSnapshot::read(path, &[RECORDS.name()])?.open(passphrase)?;
+        let snapshot = reader.read_tables(&[RECORDS.name()])?;
         let records = snapshot.load_rows(RECORDS)?.into_iter().map(|(_, record)| record);
         let is_selected = |record: &Record| {
             record.path.is_some() && record.iter_editions().any(|it| hashes.contains(&it.file.hash))
@@ -74,10 +76,21 @@ impl CollectionBackup {
         Ok(Self(records.filter(is_selected).collect()))
     }
 
+    /// Reads the editions of the user's catalogs.
+    pub(crate) fn read_catalogs(reader: &StateReader) -> Result<Self, Error> {
+        let records = reader.read_tables(&[RECORDS.name()])?.load_rows(RECORDS)?.into_iter();
+        let is_catalog = |record: &Record| {
+            let announcement = Announcement::from_file(&record.edition.file);
+            record.path.is_none() && announcement.is_some_and(|it| it.kind == EditionKind::Catalog)
+        };
+        Ok(Self(records.map(|(_, record)| record).filter(is_catalog).collect()))
+    }
+
     /// Adds the collections to `changes`, for a library that has no share yet.
     pub(crate) fn restore(self, changes: &mut Changeset) {
         for record in self.0 {
-            changes.put(RECORDS, &record.to_key(), &Record { is_detached: true, ..record });
+            let record = Record { is_detached: record.path.is_some(), ..record };
+            changes.put(RECORDS, &record.to_key(), &record);
         }
     }
 }

@@ -72,3 +72,17 @@ fn edit_hides_the_old_version_after_a_restore_to_another_path() {
         wait_until(|| search_names(&listener) == ["Эфир 2.mp3"]);
     }
 }
+
+#[test]
+fn older_copy_of_the_recordings_brings_back_no_corrected_version() {
+    let [mut publisher, custodian] = start_line();
+    publisher.share_file("01.mp3", b"with the name of a source");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    publisher.share_file("01.mp3", b"cut");
+    let mut copy = export_to_new_home(&publisher);
+    move_to_copy(&mut publisher, &mut copy);
+    copy.write_file("radio/01.mp3", b"with the name of a source");
+    let acceptance = copy.query_json(&["share", "add", "radio"]).pop().unwrap();
+    assert_eq!(acceptance["accepted_file_count"], 0, "{acceptance}");
+}

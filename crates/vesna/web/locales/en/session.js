@@ -41,6 +41,12 @@ export const SESSION = {
   "backup.hint": "One encrypted file that brings back your friends on another computer.",
   "backup.text":
     "The file holds your identity, your friends and your settings, but no recordings. Move it off this computer. A new Vesna offers to restore it when it first starts.",
+  "backup.saved":
+    "The backup is among your browser’s downloads, as {name}. Move it off this computer.",
+  "backup.unsavedKey":
+    "Your publishing key is in no backup, and your links end if this disk is lost. Save a backup.",
+  "backup.lostHistory":
+    "Vesna was restored, or has lost its database, and does not know what you decided last. Uncheck each file that you have withdrawn or given a time since your backup. If you have chosen a custodian since, ask them again first.",
   "backup.passphrase": "Passphrase for the backup",
   "wipe.open": "Destroy my data",
   "wipe.hint": "Destroys your identity, friends and keys at once, and stops Vesna.",

@@ -25,10 +25,10 @@ export const STARTUP = {
     "A new passphrase. If you leave this empty, Vesna will ask for the backup’s passphrase at every start.",
   "recovery.mirror": "If the backup has a mirror, run it again",
   "recovery.mirrorHint":
-    "It will store and serve other people’s recordings and your friends’ deposits. The backup has none of these files: the mirror starts empty, and gets only what others still have.",
+    "It will store and serve other people’s recordings and your friends’ deposits. The backup has none of these files: the mirror has only what is left on this computer, and what others still have.",
   "recovery.replace": "Replace my data",
   "recovery.replaceText":
-    "This destroys the identity on this computer for good, with its shares, collections, followed links, unfinished downloads, the mirror’s copies and your friends’ deposits, which may be their only copies. Friends and a publishing key that the backup lacks are lost too. Your recordings stay on disk, and Vesna will no longer know of them.",
+    "This replaces the identity on this computer, and ends its shares, collections, followed links and unfinished downloads. Your recordings, the mirror’s copies and your friends’ deposits stay on disk. If Vesna can read the present data and the backup is your own, it keeps your newer keys, friends and withdrawals. If it cannot, that data stays encrypted in a subfolder of Vesna’s data folder, in case you remember the passphrase.",
   "recovery.wipeText":
     "Recordings that you downloaded stay on disk: you will have to delete them yourself.",
   "settings.autosave": "Each change is saved at once.",
@@ -38,11 +38,16 @@ export const STARTUP = {
   "error.already_set_up":
     "Vesna has already been set up, probably in another tab. What you entered here was not applied. Reload this page; the passphrase can be changed in Settings.",
   "error.restore_destroys_deposits":
-    "Nothing was restored: that would destroy your friends’ deposits, which may be their only copies. Unlock Vesna, and delete them in Library or with “vesna deposit delete”. If you have lost the passphrase and accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
+    "Nothing was restored: the backup is of another identity, and this computer stores your friends’ deposits, which may be their only copies. Delete them in Library or with “vesna deposit delete”. Or, if you accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
   "error.restore_destroys_key":
     "Nothing was restored: that would destroy your publishing key, which is not in this backup and was never exported. Unlock Vesna, and export it with “vesna publisher export”. If you have lost the passphrase and accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
   "error.restore_needs_running_node":
-    "Nothing was restored: this computer may have your friends’ deposits or a publishing key, which that would destroy. Unlock Vesna first. If you cannot, and accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
+    "Nothing was restored: the files of an earlier version of Vesna may have your friends’ deposits or a publishing key. Start Vesna first. If you cannot, and accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
+  "error.restore_port_in_use":
+    "Nothing was restored: your friends know the backup’s port {port}, and another program uses it, perhaps your old Vesna. Stop that program and try again, or choose a port with “vesna backup import FILE --listen PORT”.",
+  "error.not_backup": "“{path}” is not a backup of Vesna. Choose another file.",
+  "error.backup_too_large":
+    "This file is too large for the page. If it is a backup, restore it with “vesna backup import FILE”.",
   "error.missing_config_file":
     "The file config.toml in Vesna’s data folder is missing or empty. Restore it, or write “version = 2” in it for the default settings.",
   "error.inaccessible_config_file":

@@ -1,6 +1,6 @@
 // The dialog that shows what others will get from a directory, and then shares it.
 
-import { ApiError, readStream } from "../../lib/api.js";
+import { ApiError, readStream, sendRequest } from "../../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../../lib/dom.js";
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
@@ -64,6 +64,19 @@ export async function acceptPendingFiles(path) {
   await preview.load();
   await closed;
   return preview.isApplied;
+}
+
+/** Says what a restored node cannot know, before its user confirms its first share. */
+function createLostHistoryNotice() {
+  const element = createNotice(translate("backup.lostHistory"));
+  element.hidden = true;
+  Promise.all([sendRequest("GET", "/api/backup/state"), sendRequest("GET", "/api/shares")]).then(
+    ([{ has_lost_history }, { shares }]) =>
+      (element.hidden = !has_lost_history || shares.length > 0),
+    // The preview reports a node that does not answer.
+    () => {},
+  );
+  return element;
 }
 
 class Preview {
@@ -139,6 +152,7 @@ class Preview {
       this.#warning,
       this.#choices,
       createElement("p", { className: "muted" }, translate("shares.warning")),
+      createLostHistoryNotice(),
       createServingNotice(dialog.signal),
       this.#progress,
       this.#alert,

@@ -1,0 +1,207 @@
+//! What the page's restore keeps of the state that it replaces.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{PASSPHRASE, export_to_new_home, find_friend};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::downloads::connect_client;
+use crate::harness::{TestNode, start_line, wait_until};
+use crate::operator::{change_settings, restore_from_page};
+
+fn restore_with_mirror(node: &TestNode, source: &TestNode) {
+    restore_from_page(node, source, json!({ "resume_mirror": true })).unwrap();
+}
+
+fn expect_recovery(publisher: &TestNode, custodian: &TestNode, hash: &str) {
+    custodian.expect_success(&["friend", "restore", "--direct", "previous"]);
+    wait_until(|| get_status(custodian)["stored"][0]["friend"] == "previous");
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 1]);
+    publisher.expect_success(&["deposit", "recover", hash, "recovered.mp3"]);
+    assert_eq!(publisher.read_file("recovered.mp3"), b"only copy");
+}
+
+/// Leaves the only copy of a file with `custodian`, and returns its hash.
+fn deposit_only_copy(publisher: &TestNode, custodian: &TestNode) -> String {
+    let hash = publisher.share_file("Эфир.mp3", b"only copy");
+    // An empty share would count as an absent disk.
+    publisher.write_file("radio/notes.txt", b"notes");
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    publisher.expect_success(&["deposit", "pin", &hash]);
+    fs::remove_file(publisher.resolve_path("radio/Эфир.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 1]);
+    wait_until(|| get_status(publisher)["own"]["pending_change_count"] == 0);
+    hash
+}
+
+#[test]
+fn restore_keeps_serving_a_deposit_that_is_newer_than_the_backup() {
+    let [mut publisher, custodian, listener] = start_line();
+    let copy = export_to_new_home(&custodian);
+    deposit_only_copy(&publisher, &custodian);
+    publisher.kill();
+    restore_with_mirror(&custodian, &copy);
+    custodian.expect_success(&["friend", "restore", "--direct", "next"]);
+    wait_until(|| search_names(&listener) == ["Эфир.mp3"]);
+}
+
+#[test]
+fn restore_keeps_the_deposits_of_a_lost_database() {
+    let [publisher, mut custodian] = start_line();
+    let copy = export_to_new_home(&custodian);
+    let hash = deposit_only_copy(&publisher, &custodian);
+    custodian.stop_process();
+    custodian.write_file("data/state.vesna", &[7; 5000]);
+    custodian.run_from_page();
+    restore_with_mirror(&custodian, &copy);
+    expect_recovery(&publisher, &custodian, &hash);
+}
+
+#[test]
+fn state_with_a_forgotten_passphrase_is_retained_until_a_wipe() {
+    let [publisher, mut custodian] = start_line();
+    let copy = export_to_new_home(&custodian);
+    let hash = deposit_only_copy(&publisher, &custodian);
+    custodian.stop_process();
+    custodian.write_file("forgotten.txt", b"forgotten words");
+    custodian.expect_success(&["passphrase", "--new-passphrase-file", "forgotten.txt"]);
+    custodian.run_from_page();
+    restore_with_mirror(&custodian, &copy);
+    assert_eq!(get_status(&custodian)["stored"], json!([]));
+
+    // The user remembers the passphrase, and follows the manual.
+    fs::remove_file(custodian.resolve_path("backup")).unwrap();
+    let mut export = crate::harness::build_binary_command();
+    export.current_dir(custodian.resolve_path("")).args(["--data-dir", "data/replaced-1.vesna"]);
+    export.args(["backup", "export", "backup", "--passphrase-file", "forgotten.txt"]);
+    assert!(export.args(["--backup-passphrase-file", PASSPHRASE[1]]).status().unwrap().success());
+    restore_with_mirror(&custodian, &custodian);
+    expect_recovery(&publisher, &custodian, &hash);
+
+    custodian.expect_success(&["wipe", "--yes"]);
+    assert!(!custodian.resolve_path("data").exists());
+}
+
+#[test]
+fn restore_keeps_a_later_withdrawal_custodian_and_release_time() {
+    let [publisher, custodian] = start_line();
+    publisher.share_file("a.mp3", b"a");
+    publisher.share_file("withdrawn.mp3", b"withdrawn");
+    let copy = export_to_new_home(&publisher);
+    publisher.expect_success(&["share", "remove", "radio/withdrawn.mp3"]);
+    publisher.expect_success(&["collection", "create", "radio", "--sign"]);
+    publisher.write_file("radio/embargoed.mp3", b"embargoed");
+    publisher.expect_success(&["publish", "radio/embargoed.mp3", "--at", "in 48h"]);
+    start_deposit(&publisher, &custodian);
+
+    restore_with_mirror(&publisher, &copy);
+    assert_eq!(get_status(&publisher)["own"]["custodian"], "next");
+    let acceptance = publisher.query_json(&["share", "add", "radio"]).pop().unwrap();
+    assert_eq!(acceptance["indexed_file_count"], 1, "{acceptance}");
+}
+
+#[test]
+fn restore_keeps_a_later_friend_and_returns_no_role_of_an_entry() {
+    let [_previous, node, _next] = start_line();
+    let copy = export_to_new_home(&node);
+    node.expect_success(&["entry", "remove", "next"]);
+    let later = TestNode::start();
+    let code = node.expect_success(&["friend", "invite", "later"]);
+    later.expect_success(&["friend", "accept", "node", code.trim()]);
+    node.wait_for_friends();
+
+    restore_with_mirror(&node, &copy);
+    for (name, is_entry) in [("previous", true), ("next", false), ("later", false)] {
+        assert_eq!(find_friend(&node, name)["problem"], "held");
+        node.expect_success(&["friend", "restore", "--direct", name]);
+        assert_eq!(find_friend(&node, name)["is_entry"], is_entry, "{name}");
+    }
+    node.wait_for_friends();
+}
+
+#[test]
+fn restore_keeps_a_catalog_that_no_mirror_has() {
+    let [node, _friend] = start_line();
+    let copy = export_to_new_home(&node);
+    let hash = node.share_file("a.mp3", b"a");
+    node.expect_success(&["catalog", "create", "Archive", "--planned-gb", "1"]);
+    node.expect_success(&["catalog", "add", &hash]);
+    let expected = node.query_json(&["catalog", "list"]);
+    assert_eq!(expected[0]["file_count"], 1);
+    restore_with_mirror(&node, &copy);
+    assert_eq!(node.query_json(&["catalog", "list"]), expected);
+    // A change reads the shards.
+    node.expect_success(&["friend", "restore", "--direct", "next"]);
+    node.wait_for_friends();
+    node.expect_success(&["catalog", "add", &node.share_file("b.mp3", b"b")]);
+    assert_eq!(node.query_json(&["catalog", "list"])[0]["file_count"], 2);
+}
+
+#[test]
+fn restore_turns_no_discovery_on_and_combines_it_with_no_proxy() {
+    for proxy in ["", "127.0.0.1:1080"] {
+        let node = TestNode::start();
+        change_settings(&connect_client(&node), &json!({ "lan_discovery": true })).unwrap();
+        let copy = export_to_new_home(&node);
+        let changes = json!({ "lan_discovery": false, "proxy": proxy });
+        change_settings(&connect_client(&node), &changes).unwrap();
+        restore_with_mirror(&node, &copy);
+        let settings: Value = connect_client(&node).get("settings").unwrap();
+        assert_eq!(
+            (&settings["lan_discovery"], &settings["proxy"]),
+            (&json!(false), &json!(proxy))
+        );
+    }
+}
+
+#[test]
+fn refused_or_failed_restore_leaves_the_node_running() {
+    let mut node = TestNode::new();
+    node.write_file("own.txt", b"own words");
+    node.write_file("data/config.toml", b"listen = '0.0.0.0:0'\n");
+    node.expect_success(&["init", "--passphrase-file", "own.txt"]);
+    node.run(&["--passphrase-file", "own.txt"]);
+    node.share_file("a.mp3", b"a");
+    for (settings, expected) in [
+        ("listen = '192.0.2.1:20000'", "192.0.2.1"),
+        ("listen = '127.0.0.1:0'\nproxy = 'no proxy'", "proxy"),
+        ("listen = '127.0.0.1:0'", "config.toml"),
+    ] {
+        let other = TestNode::new();
+        other.init(&[]);
+        other.write_file("data/config.toml", settings.as_bytes());
+        fs::create_dir_all(node.resolve_path("data/config.toml.new")).unwrap();
+        let error = restore_from_page(&node, &export_to_new_home(&other), json!({})).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        assert_eq!(node.query_json(&["share", "list"]).len(), 1);
+    }
+}
+
+#[test]
+fn backup_of_another_identity_gets_no_name_of_a_download() {
+    let [holder, node] = start_line();
+    let hash = holder.share_file("Эфир.mp3", b"episode");
+    node.expect_success(&["get", &hash, "--output", "private.mp3"]);
+    node.write_file("own.txt", b"own words");
+    node.expect_success(&["passphrase", "--new-passphrase-file", "own.txt"]);
+    connect_client(&node).post::<()>("lock", &()).unwrap();
+    let copy = export_to_new_home(&TestNode::start());
+    restore_with_mirror(&node, &copy);
+    let inventory: Value = connect_client(&node).get("wipe").unwrap();
+    assert!(!inventory.to_string().contains("private.mp3"), "{inventory}");
+    assert!(node.resolve_path("data/replaced-1.vesna/identity.vesna").exists());
+}
+
+#[test]
+fn restore_keeps_the_traffic_since_the_backup() {
+    let [holder, node] = start_line();
+    let copy = export_to_new_home(&node);
+    let hash = holder.share_file("Эфир.mp3", &crate::harness::generate_content(1_000_000));
+    node.expect_success(&["get", &hash]);
+    let get_month_bytes = || node.query_json(&["status"])[0]["month_bytes"].as_u64().unwrap();
+    wait_until(|| get_month_bytes() > 1_000_000);
+    restore_with_mirror(&node, &copy);
+    assert!(get_month_bytes() > 1_000_000);
+}
