@@ -1,16 +1,15 @@
-# A file is offered while another machine copies it (a limit of the design)
+# A file is offered while another machine copies it
 
 **Found by** an independent test of shares.
 
-**Symptom.** `share add` or a start offers the part that has arrived. The next scan replaces it.
+**Symptom.** `share add` offered the part that had arrived.
 
-**Cause.** Both skip the quiet period, and the node cannot see that a remote writer has the file open. A write during the hashing is
-noticed.
+**Cause.** A command skips the quiet period, and the node cannot see that a remote writer has the file open. Only a write during the hashing was noticed.
 
-**Fix.** None. Between two writes, such a file has the same content and metadata as one that has just been completed. Only waiting tells
-them apart, and a copy can pause for any time. A wait of 10 s would narrow the fault, but would delay every `share add` and `collection
-create` that follows a copy, which the manual promises not to do.
+**Fix.** A command reads a file only once it has been unchanged for a second for each megabyte, and 3 s at most. A copy that is running is left out as being written. One
+that has stalled for longer cannot be told from a finished one, since both have the same content and metadata.
 
-**Cost.** None.
+**Cost.** A command directly after a copy takes up to 3 s longer.
 
-**Test.** `withdrawals::known_issue_share_is_added_during_a_copy_from_another_machine`.
+**Test.** `acceptance::command_leaves_out_a_file_that_a_copy_extends_without_keeping_it_open` and
+`acceptance::known_issue_command_accepts_the_first_part_of_a_stalled_copy` in `vesna-store`.

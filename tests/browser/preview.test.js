@@ -189,6 +189,20 @@ test("an unchecked file that is renamed before the click stays unchecked", async
   assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
 });
 
+test("an unchecked file that is renamed after the dialog was closed stays unchecked", async () => {
+  await openPreview();
+  await dialog.getByLabel("Share memo.wav").uncheck();
+  await page.keyboard.press("Escape");
+  await dialog.waitFor({ state: "detached" });
+  const directory = join(node.homeDirectory, "Radio");
+  renameSync(join(directory, "memo.wav"), join(directory, "diary.wav"));
+  await clickButton(page, "Share a folder");
+  await showPreview();
+  assert.equal(await dialog.getByLabel("Share diary.wav").isChecked(), false);
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
+});
+
 test("stopping a share names the collections that it suspends", async () => {
   await openPreview();
   await clickButton(dialog, "Share");

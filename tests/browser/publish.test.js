@@ -31,6 +31,7 @@ test("an episode gets a time after a review of its picture, and is withdrawn", a
   const listPublications = async () => (await node.sendRequest("GET", "publications")).publications;
   await openView(page, "library");
   await clickButton(page, "Publish an episode");
+  await dialog.getByLabel("Recording").selectOption({ index: 1 });
   await dialog.getByLabel("Time").fill("soon");
   await clickButton(dialog, "Publish");
   await dialog.getByText("“soon” is not a time").waitFor();
@@ -59,4 +60,21 @@ test("a recording that is being written is not reported as absent", async () => 
   await clickButton(page, "Publish an episode");
   await page.getByRole("dialog").getByText("is being written").waitFor();
   assert.equal(await page.getByText("There is no new recording").count(), 0);
+});
+
+test("no recording is chosen beforehand, and a withdrawn one is labelled", async () => {
+  const page = await openPage(node);
+  const dialog = page.getByRole("dialog");
+  const [{ path }] = (await node.sendRequest("GET", "shares/omissions")).omissions;
+  await node.runCommand("share", "remove", path);
+  await openView(page, "library");
+  await clickButton(page, "Publish an episode");
+  const list = dialog.getByLabel("Recording");
+  assert.equal(await list.inputValue(), "");
+  assert.equal(await list.evaluate((element) => element.form.checkValidity()), false);
+  assert.match(await list.locator("option").last().innerText(), /^<b>2\.mp3 \(.+\)$/);
+  await list.selectOption({ index: 1 });
+  await clickButton(dialog, "Publish");
+  await dialog.getByText("Listeners can get it now").waitFor();
+  assert.equal(await dialog.locator(".row-title").innerText(), "<b>2.mp3");
 });

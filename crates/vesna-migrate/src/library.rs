@@ -126,6 +126,7 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
             directory_names,
             is_auto: false,
             directory_id: None,
+            mount_point: None,
             was_replaced: false,
         };
         changes.put(SHARES, &id, &share);

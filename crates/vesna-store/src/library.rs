@@ -32,6 +32,8 @@ mod hidden_names;
 mod keyed_hash;
 mod listing;
 mod log;
+mod markers;
+mod moves;
 mod names;
 mod omission;
 mod path_key;
@@ -133,6 +135,7 @@ pub struct Library {
     /// Whether `journal` has unsaved changes, for readers that must not wait for it.
     has_unsaved_withdrawal: AtomicBool,
     pending_withdrawals: Mutex<suspension::PendingWithdrawals>,
+    unread_withdrawals: withdrawal::UnreadWithdrawals,
     cache: ScanCache,
     schedule: Arc<Schedule>,
     scan_history: Mutex<ScanHistory>,
@@ -186,6 +189,7 @@ impl Library {
         });
         Ok(Arc::new(Self {
             collections: Collections::load(&directory)?,
+            unread_withdrawals: withdrawal::UnreadWithdrawals::load(&directory)?,
             pruned_revision: AtomicU64::new(0),
             directory,
             events,

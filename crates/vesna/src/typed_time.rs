@@ -100,6 +100,14 @@ pub(crate) fn parse_time(text: &str, now: &Zoned) -> Result<Zoned, TimeError> {
     }
 }
 
+/// Returns whether the user has typed the year, the month and the day, so that this computer's
+/// clock has no part in the time. A program may have computed a timestamp from that clock.
+pub(crate) fn has_full_date(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let words = Vec::from_iter(text.split_whitespace().map(|word| word.trim_end_matches(',')));
+    matches!(split_day(&words).0, Some(Day::Calendar(Some(_), ..)))
+}
+
 /// Returns `time` with its weekday, and the name and the offset of its zone.
 pub(crate) fn format_time(time: &Zoned) -> String {
     let text = time.strftime(if time.second() == 0 { "%a %F %R" } else { "%a %F %T" });

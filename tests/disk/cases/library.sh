@@ -133,3 +133,23 @@ test_deleted_file_is_purged_under_another_device_number() {
     kill_node replugged
     umount replugged-disk && umount replugged-disk
 }
+
+test_auto_accepts_nothing_from_a_bind_mount() {
+    mkdir -p bound-share/mounted bound-private
+    echo memo >bound-private/memo.mp3
+    run_quietly bound init --listen 127.0.0.1:0
+    start_node bound
+    run_quietly bound share add bound-share --auto
+    kill_node bound
+    mount --bind bound-private bound-share/mounted
+    start_node bound
+    wait_until has_pending_count bound 1
+    # The node decides on this file after the memo.
+    echo news >bound-share/news.mp3
+    wait_until is_name_offered bound news.mp3
+    expect_offered_names bound news.mp3
+    kill_node bound
+    umount bound-share/mounted
+}
+
+is_name_offered() { [[ $(list_offered "$1" name || true) == *"$2"* ]]; }

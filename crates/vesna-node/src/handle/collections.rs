@@ -109,7 +109,7 @@ impl Handle {
 
     /// Returns the first of the user's former keys that redirect to the present one. The links have it.
     pub fn find_root_key(&self) -> Reply<Option<PublisherKey>> {
-        self.query_library(|library| Ok(library.publishers().find_root_key()))
+        self.query_library(|library| Ok(library.find_root_key()))
     }
 
     /// Offers `revocation`. If it is of the user's key, that key and its editions are erased.

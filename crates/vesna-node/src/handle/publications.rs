@@ -55,7 +55,7 @@ impl Handle {
     pub fn publish_file(&self, path: PathBuf, options: PublishOptions) -> Reply<PublishResult> {
         self.run_procedure(move |handle| {
             check_absolute_path(&path, "file")?;
-            if options.release_unix_s > Some(get_unix_time()) {
+            if options.release_unix_s > Some(get_unix_time()) && !options.has_full_date {
                 handle.wait_for_network_time()?;
             }
             let outcome = handle.get_library_for_edition()?.publish_file(&path, options)?;

@@ -276,11 +276,6 @@ impl Publishers {
             || document.marker_created_at.is_some_and(|time| Some(time) != self.read_marker_time())
     }
 
-    /// Returns the first of the user's former keys that redirect to the present one. The links have it.
-    pub fn find_root_key(&self) -> Option<PublisherKey> {
-        self.document.get_snapshot().redirects.first().map(|redirect| redirect.key)
-    }
-
     pub(crate) fn list_redirects(&self) -> Vec<Announcement> {
         self.document.get_snapshot().redirects.clone()
     }

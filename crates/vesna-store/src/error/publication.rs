@@ -43,6 +43,10 @@ pub enum PublicationError {
         "{path:?} is not to be public yet; wait for its time, or withdraw it with `vesna share remove`"
     )]
     PublicationNotDue { path: PathBuf },
+    #[error(
+        "{title:?} was signed with another key than this node has now; import that key again, or give it a new link with `vesna collection create`"
+    )]
+    PublicationKeyChanged { title: String },
 }
 
 impl PublicationError {
@@ -56,6 +60,7 @@ impl PublicationError {
             | Self::PublicationAutoAccepted { .. }
             | Self::PublicationClockBehind
             | Self::PublicationClockUnchecked
+            | Self::PublicationKeyChanged { .. }
             | Self::PublicationNotDue { .. } => ErrorKind::Conflict,
         }
     }

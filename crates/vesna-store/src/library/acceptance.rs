@@ -9,6 +9,7 @@ use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
@@ -25,6 +26,7 @@ use super::schedule::CommandScope;
 use super::state::{AcceptedFile, Exclusion, ShareRule};
 use super::status::{Observation, Visibility};
 use super::transaction::Transaction;
+use super::writers::compute_settling_time;
 use super::{Library, OmissionReason, ShareOptions, Totals};
 use crate::{Error, Event, IndexProgress};
 
@@ -140,6 +142,10 @@ impl Library {
         let old_rules = self.get_rules();
         transaction.record_replacement(&root, None);
         let share = request.update_rules(&mut transaction.rules)?;
+        let named_root = (request.kind == RequestKind::Share).then_some(&root);
+        for path in named_root.into_iter().chain(&request.options.include) {
+            transaction.set_file_id_withdrawn(path, false);
+        }
         let mut read_states = transaction.withdraw_paths(&request.options.exclude).read_states;
         if transaction.rules != *old_rules {
             transaction.apply_share_options(&root, &old_rules);
@@ -160,6 +166,10 @@ impl Library {
         }
         self.exclude_unread_files(excluded_files, || self.schedule.is_stopping());
         self.maintain_collections();
+        // A file that the command names is accepted even if it is the copy of a withdrawn one.
+        while !root.is_file() && self.has_unread_withdrawal() && !self.schedule.is_stopping() {
+            self.read_withdrawn_files();
+        }
         self.index_path(&root, progress)?;
         if request.options.cancels_on_disconnect && client.is_disconnected() {
             return Err(Error::ShareIsIndexing { path: root });
@@ -237,8 +247,12 @@ impl Library {
     pub(super) fn index_path(&self, root: &Path, progress: &Progress<'_>) -> Result<(), Error> {
         self.scan_paths(Some(&[root.to_owned()]));
         let (mut unread_paths, mut current_count) = (Vec::new(), 0);
-        let slots = self.iter_slots(Some(root), |slot| match slot.facts.observation {
-            Observation::Unread(_) => Some(Some(slot.path.clone())),
+        let mut settling_time = Duration::ZERO;
+        let slots = self.iter_slots(Some(root), |slot| match &slot.facts.observation {
+            Observation::Unread(file) => {
+                settling_time = settling_time.max(compute_settling_time(file.stat));
+                Some(Some(slot.path.clone()))
+            }
             Observation::Current => Some(None),
             _ => None,
         });
@@ -252,6 +266,8 @@ impl Library {
             progress.indexed_file_count = current_count;
             progress.total_file_count = current_count + unread_paths.len() as u64;
         });
+        // A file that changes meanwhile is left out as being written.
+        std::thread::sleep(settling_time);
         self.read_files(unread_paths, progress);
         if self.schedule.is_stopping() {
             return Err(Error::ShareIsIndexing { path: root.to_owned() });
@@ -376,12 +392,21 @@ impl Transaction<'_> {
         drop(table);
         self.record_replacement(path, old_hash);
         if has_other_path && self.copied_hashes.insert(file.hash) {
-            self.remove_deleted_entries(&file.hash, devices);
+            for old_path in self.list_deleted_entries(&file.hash, devices) {
+                self.rules.record_move(Path::new(&old_path), path);
+                self.entries.push((old_path, None));
+            }
         }
         self.entries.push((file.path.clone(), Some(entry)));
     }
 
-    fn remove_deleted_entries(&mut self, hash: &ContentHash, devices: &mut ShareDevices) {
+    /// Returns the paths of the entries with `hash` whose files are deleted.
+    pub(super) fn list_deleted_entries(
+        &self,
+        hash: &ContentHash,
+        devices: &mut ShareDevices,
+    ) -> Vec<Arc<OsStr>> {
+        let mut deleted_paths = Vec::new();
         let table = self.library.table.read();
         let entries: Vec<_> =
             table.find_entries(hash).map(|slot| (slot.path.clone(), slot.facts.entry)).collect();
@@ -393,9 +418,10 @@ impl Transaction<'_> {
                 && let Absence::Deleted =
                     classify_absence(path, entry.as_ref(), devices.get_device(share))
             {
-                self.entries.push((key, None));
+                deleted_paths.push(key);
             }
         }
+        deleted_paths
     }
 
     /// Makes the entries at and below `root` agree with the options that have changed there.

@@ -1,7 +1,8 @@
 //! `--auto`: the standing choice to accept the new recordings of one share.
 //!
 //! It accepts only finished, unflagged recordings at new, unexcluded paths on the share's own disk.
-//! A renamed or copied file of the library is not new. It records each path that it declines, so
+//! A renamed or copied file of the library is not new, nor is anything in a renamed withdrawn
+//! directory. It records each path that it declines, so
 //! that an edit of that file is not new either.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use super::hidden_names::HiddenNameGuard;
 use super::state::{KnownPath, ShareRule};
 use super::status::Observation;
 use super::{Library, names};
+use crate::platform;
 
 impl FileTable {
     /// Returns the share that decides automatically on a file without an entry at `path`.
@@ -48,11 +50,14 @@ const VANISHED_RETENTION: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct VanishedContents {
     hashes: BTreeSet<ContentHash>,
+    /// The identifiers of their files, which an edit in place keeps.
+    file_ids: BTreeSet<u64>,
     updated_at: Option<Instant>,
 }
 
 impl VanishedContents {
-    pub(super) fn insert(&mut self, hash: ContentHash) {
+    pub(super) fn insert(&mut self, hash: ContentHash, stat: FileStat) {
+        self.file_ids.extend(stat.get_exact_id());
         self.hashes.insert(hash);
         self.updated_at = Some(Instant::now());
     }
@@ -82,6 +87,20 @@ impl Library {
         !has_entry && !self.vanished_contents.lock().hashes.contains(hash)
     }
 
+    /// Returns whether `file` has come from elsewhere into its place in `share`: it has left another
+    /// path, it or a directory above it is a withdrawn one, or one of them is mounted there.
+    fn has_other_origin(&self, share: &ShareRule, file: &HashedFile) -> bool {
+        let key = self.get_rules().key;
+        let is_withdrawn = |id| self.table.read().known_paths.contains_key(&key.hash_file_id(id));
+        let has_vanished = |id| self.vanished_contents.lock().file_ids.contains(&id);
+        let mut paths = Path::new(&file.path).ancestors().take_while(|path| *path != share.path);
+        file.stat.get_exact_id().is_some_and(has_vanished)
+            || paths.any(|path| {
+                platform::is_mount_root(path)
+                    || FileStat::read_exact_id(path).is_some_and(is_withdrawn)
+            })
+    }
+
     /// Accepts or declines those of `paths` that are hashed, new, and in a share with `--auto`.
     pub(super) fn accept_automatically(&self, mut paths: BTreeSet<Arc<OsStr>>) {
         paths.retain(|path| self.table.read().find_auto_candidate(path).is_some());
@@ -89,6 +108,10 @@ impl Library {
             return;
         }
         let mut transaction = self.begin_transaction();
+        if self.has_suspension() || self.has_unread_withdrawal() {
+            // Any of them may be the copy of a withdrawn file that is not hashed yet.
+            return paths.iter().for_each(|path| self.schedule.request_retry(Path::new(path)));
+        }
         let mut devices = ShareDevices::default();
         let mut guards = BTreeMap::new();
         for key in &paths {
@@ -113,6 +136,7 @@ impl Library {
                 && devices.get_device(&share) == Some(stat.device)
                 && self.is_own_directory(&share)
                 && self.is_new_content(&file.hash)
+                && !self.has_other_origin(&share, &file)
                 && guard.find_moved_share(rules, path).is_none()
                 && transaction.find_exclusion(&file.hash).is_none()
                 && !self.is_download(path, Some(&file.hash));

@@ -99,6 +99,7 @@ impl Library {
         }
         let directory = path.parent().unwrap_or(Path::new("")).to_owned();
         let publication = Publication {
+            key: None,
             path: path.clone(),
             hash,
             title: self.get_default_title(&directory),

@@ -53,6 +53,11 @@ impl FileStat {
         fs::symlink_metadata(path).ok().filter(Metadata::is_file).as_ref().map(Self::new)
     }
 
+    /// Returns [`Self::get_exact_id`] of the file or the directory at `path`.
+    pub(crate) fn read_exact_id(path: &Path) -> Option<u64> {
+        Self::new(&fs::symlink_metadata(path).ok()?).get_exact_id()
+    }
+
     /// Returns the part that a copy with preserved times shares.
     pub(crate) fn version(&self) -> (u64, u64) {
         (self.size, self.modified_ns)

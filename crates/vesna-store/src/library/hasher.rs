@@ -33,12 +33,12 @@ impl HashQueue {
         self.jobs_changed.notify_one();
     }
 
-    /// Returns the jobs that are ready. If there is none, it waits first.
-    fn take_ready_jobs(&self, is_stopping: impl Fn() -> bool) -> BTreeSet<Arc<OsStr>> {
+    /// Returns the jobs that are ready. If there is none, it waits first, unless `is_busy`.
+    fn take_ready_jobs(&self, is_busy: impl Fn() -> bool) -> BTreeSet<Arc<OsStr>> {
         let mut jobs = self.jobs.lock();
         let idle_until = Instant::now() + IDLE_INTERVAL;
         let ready_at = jobs.first().map_or(idle_until, |job| job.0.min(idle_until));
-        if ready_at > Instant::now() && !is_stopping() {
+        if ready_at > Instant::now() && !is_busy() {
             self.jobs_changed.wait_until(&mut jobs, ready_at);
         }
         let (now, mut paths) = (Instant::now(), BTreeSet::new());
@@ -53,7 +53,11 @@ impl Library {
     /// The body of the hashing thread.
     pub(super) fn run_hasher(&self) {
         while !self.schedule.is_stopping() {
-            let mut paths = self.jobs.take_ready_jobs(|| self.schedule.is_stopping());
+            if self.has_unread_withdrawal() {
+                self.read_withdrawn_files();
+            }
+            let is_busy = || self.schedule.is_stopping() || self.has_unread_withdrawal();
+            let mut paths = self.jobs.take_ready_jobs(is_busy);
             if paths.is_empty() {
                 self.collect_garbage(false);
                 continue;

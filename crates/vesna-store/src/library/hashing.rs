@@ -21,7 +21,7 @@ use super::reader::OpenFile;
 use super::state::AcceptedFile;
 use super::status::Observation;
 use super::tags::{AudioSearch, Disclosure, TagReader};
-use super::writers::list_paths_open_for_writing;
+use super::writers::{compute_settling_time, list_paths_open_for_writing};
 use super::{Library, OmissionReason};
 use crate::IndexProgress;
 use crate::cipher::generate_bytes;
@@ -140,6 +140,7 @@ impl Library {
     /// changes no slot.
     pub(super) fn read_named_file(&self, path: &Path) -> io::Result<ScannedFile> {
         let stat = FileStat::read(path).ok_or(io::ErrorKind::NotFound)?;
+        thread::sleep(compute_settling_time(stat));
         if list_paths_open_for_writing().contains(path.as_os_str()) {
             return Err(io::ErrorKind::ResourceBusy.into());
         }

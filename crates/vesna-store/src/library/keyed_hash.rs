@@ -36,6 +36,11 @@ impl HashKey {
         self.hash_bytes(&size.to_le_bytes())
     }
 
+    /// Returns the keyed hash of a file's or a directory's lasting identifier. It is no absolute path.
+    pub(super) fn hash_file_id(&self, file_id: u64) -> KeyedHash {
+        self.hash_bytes(&[&b"file "[..], &file_id.to_le_bytes()].concat())
+    }
+
     fn hash_bytes(&self, bytes: &[u8]) -> KeyedHash {
         let digest = blake3::keyed_hash(&self.0, bytes);
         KeyedHash(std::array::from_fn(|index| digest.as_bytes()[index]))

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Serialize, Serializer};
+use unicode_normalization::UnicodeNormalization;
 use walkdir::WalkDir;
 
 use crate::legacy_text::decode_names;
@@ -74,17 +75,25 @@ fn fold_case(name: &OsStr) -> String {
     name.to_string_lossy().to_lowercase()
 }
 
-/// Returns the path below `directory` that [`decode_path`] shows as `rest`.
+/// Returns `path` in normalization form C. A keyboard types that, and macOS stores form D.
+fn compose_path(path: impl AsRef<Path>) -> PathBuf {
+    let path = path.as_ref();
+    path.to_str().map_or_else(|| path.to_owned(), |text| String::from_iter(text.nfc()).into())
+}
+
+/// Returns the path below `directory` that [`decode_path`] shows as `rest`, in any normalization form.
 fn find_encoded_path(directory: &Path, rest: &Path) -> Option<PathBuf> {
-    let (depth, decoded) = (rest.iter().count(), directory.join(rest));
+    let (depth, decoded) = (rest.iter().count(), compose_path(directory.join(rest)));
     let is_candidate = |entry: &walkdir::DirEntry| {
         let expected = entry.depth().checked_sub(1).and_then(|index| rest.iter().nth(index));
         entry.file_name().to_str().is_none()
-            || expected.is_none_or(|name| name == entry.file_name())
+            || expected.is_none_or(|name| compose_path(name) == compose_path(entry.file_name()))
     };
     // The encoding of a directory's name may have been detected from the files in it.
     let entries =
         WalkDir::new(directory).max_depth(depth + 1).into_iter().filter_entry(is_candidate);
-    let found = entries.flatten().find(|entry| decode_path(entry.path()).starts_with(&decoded))?;
+    let found = entries
+        .flatten()
+        .find(|entry| compose_path(decode_path(entry.path())).starts_with(&decoded))?;
     found.path().ancestors().nth(found.depth().checked_sub(depth)?).map(Path::to_owned)
 }

@@ -25,6 +25,7 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
             directory_names: true,
             is_auto: false,
             directory_id: None,
+            mount_point: None,
             was_replaced: false,
         });
     }

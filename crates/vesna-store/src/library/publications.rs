@@ -42,6 +42,8 @@ pub struct PublishOptions {
     /// When the file becomes public, in seconds since the Unix epoch. Without a time, that is now, or
     /// at its turn in a custodian's schedule.
     pub release_unix_s: Option<u64>,
+    /// Whether the user has typed its date in full. No wrong clock has then made it too early.
+    pub has_full_date: bool,
     /// The title of the programme, which makes one of the file's directory if there is none.
     pub title: Option<String>,
     /// Whether any flagged metadata is accepted.
@@ -158,7 +160,7 @@ impl Library {
         }
         let link = self.check_programme(&directory, &title, &path)?;
         let unix_s = options.release_unix_s.unwrap_or(now_unix_s);
-        if now_unix_s < unix_s {
+        if now_unix_s < unix_s && !options.has_full_date {
             self.check_clock(unix_s)?;
         }
         let publication = Publication {
@@ -166,6 +168,7 @@ impl Library {
             hash,
             directory,
             title,
+            key: Some(link.key),
             is_new,
             unix_s,
             has_time: options.release_unix_s.is_some(),
@@ -321,6 +324,8 @@ impl Library {
             file = self.review_file(path, directory)?.file;
         }
         self.prune_collections()?;
+        self.check_programme_key(publication.key, title)?;
+        self.check_programme(directory, title, path)?;
         self.sign_publication(publication, |transaction| {
             let is_stored = transaction.rules.publications.iter().any(|own| own.path == *path);
             if !is_stored || file.hash() != *hash || !file.is_unchanged_on_disk() {

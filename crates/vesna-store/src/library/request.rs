@@ -9,7 +9,7 @@ use vesna_proto::ContentHash;
 use super::file_stat::FileStat;
 use super::keyed_hash::KeyedHash;
 use super::paths::{resolve_path, respell_below, restore_case};
-use super::rules::{Coverage, Rules};
+use super::rules::{Coverage, Rules, find_mount_point};
 use super::state::{AcceptedFile, Exclusion, ShareRule};
 use super::walk::find_walk_root;
 use super::{Library, OmissionReason, names};
@@ -160,6 +160,10 @@ impl Request {
             return Err(Error::ShareNotUnicode { path: root.clone() });
         }
         let existing = rules.get_share(root);
+        // The empty mount point of an absent disk must not take that disk's place, unless the user
+        // asks for the recordings that appear in it.
+        let absent_share =
+            existing.filter(|share| options.auto != Some(true) && share.read_device().is_none());
         let current = current.filter(|share| !share.is_file);
         let was_auto = current.as_ref().is_some_and(|share| share.is_auto);
         let had_all_files = current.as_ref().is_some_and(|share| share.all_files);
@@ -172,7 +176,14 @@ impl Request {
             directory_names: (options.directory_names)
                 .unwrap_or_else(|| rules.inherits_directory_names(root)),
             is_auto: was_auto && !is_file && options.auto != Some(false),
-            directory_id: ShareRule::read_directory_id(root),
+            directory_id: match absent_share {
+                Some(share) => share.directory_id,
+                None => ShareRule::read_directory_id(root),
+            },
+            mount_point: match existing.filter(|share| share.read_device().is_none()) {
+                Some(share) => share.mount_point.clone(),
+                None => Some(find_mount_point(root).to_owned()),
+            },
             was_replaced: options.directory_names != Some(true)
                 && existing.is_some_and(|share| share.was_replaced),
         };

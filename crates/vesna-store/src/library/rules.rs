@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::fs;
+use std::io::ErrorKind;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 
@@ -10,12 +11,12 @@ use super::file_stat::FileStat;
 use super::keyed_hash::{HashKey, KeyedHash};
 use super::names;
 use super::state::{
-    KEY, PUBLICATIONS, Publication, REPLACED_CONTENTS, SHARES, ShareRule, UNNAMED_DIRECTORIES,
-    WITHDRAWN_PATHS,
+    DIRECTORY_MOVES, DirectoryMove, KEY, PUBLICATIONS, Publication, REPLACED_CONTENTS, SHARES,
+    ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
 };
 use crate::error::IoResultExt;
 use crate::regular_file::is_canonical;
-use crate::{Changeset, DataDirectory, Error};
+use crate::{Changeset, DataDirectory, Error, platform};
 
 /// Its size grows with the number of commands and of [`REPLACED_CONTENTS`], and not with the library.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -28,6 +29,7 @@ pub(super) struct Rules {
     unnamed_directories: BTreeSet<KeyedHash>,
     pub(super) replaced_contents: BTreeMap<KeyedHash, u32>,
     pub(super) publications: Vec<Publication>,
+    pub(super) moves: Vec<DirectoryMove>,
 }
 
 /// What the rules say about a path.
@@ -59,6 +61,7 @@ impl Rules {
         })?;
         rules.replaced_contents.extend(directory.load_rows(REPLACED_CONTENTS)?);
         rules.publications = directory.get_row(PUBLICATIONS, &())?.unwrap_or_default();
+        rules.moves = directory.get_row(DIRECTORY_MOVES, &())?.unwrap_or_default();
         Ok(rules)
     }
 
@@ -79,6 +82,9 @@ impl Rules {
         }
         if self.publications != stored.publications {
             changes.set(PUBLICATIONS, &(), Some(&self.publications).filter(|all| !all.is_empty()));
+        }
+        if self.moves != stored.moves {
+            changes.set(DIRECTORY_MOVES, &(), Some(&self.moves).filter(|all| !all.is_empty()));
         }
         for key in stored.replaced_contents.keys().chain(self.replaced_contents.keys()) {
             let share_id = self.replaced_contents.get(key);
@@ -248,9 +254,30 @@ impl ShareRule {
     /// absent disk is an empty directory, which is a file's parent if the share is a file.
     pub(super) fn read_device(&self) -> Option<u64> {
         let directory = if self.is_file { self.path.parent()? } else { &self.path };
-        if !is_canonical(directory) || fs::read_dir(directory).ok()?.next().is_none() {
-            return None;
-        }
-        Some(crate::platform::get_device_and_inode(&fs::metadata(directory).ok()?).0)
+        let is_deleted = |path: &&Path| {
+            path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        };
+        let nearest = directory.ancestors().find(|path| !is_deleted(path))?;
+        let is_empty = fs::read_dir(nearest).ok()?.next().is_none();
+        let is_on_own_disk = || self.mount_point.as_deref() == Some(find_mount_point(nearest));
+        let is_present = if nearest != directory {
+            is_on_own_disk()
+        } else {
+            // Another empty directory at the path may be where the disk is mounted in future.
+            !is_empty
+                || (is_on_own_disk()
+                    && (self.is_file || self.directory_id == Self::read_directory_id(directory)))
+        };
+        let metadata =
+            fs::metadata(nearest).ok().filter(|_| is_present && is_canonical(nearest))?;
+        Some(platform::get_device_and_inode(&metadata).0)
     }
+}
+
+/// Returns where the disk of the canonical `path` is mounted, which may be the root.
+pub(super) fn find_mount_point(path: &Path) -> &Path {
+    let is_mount_point = |path: &&Path| {
+        path.parent().is_none() || platform::is_mount_point(path) || platform::is_mount_root(path)
+    };
+    path.ancestors().find(is_mount_point).unwrap_or(path)
 }

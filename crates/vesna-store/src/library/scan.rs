@@ -288,7 +288,7 @@ impl Scan<'_> {
             return;
         }
         if let Some(file) = facts.and_then(|facts| facts.scanned.as_ref()) {
-            self.library.vanished_contents.lock().insert(file.hash());
+            self.library.vanished_contents.lock().insert(file.hash(), file.stat);
             if file.stat.has_stored_tree() {
                 self.vanished_files.insert(file.stat.state(), file.clone());
             }

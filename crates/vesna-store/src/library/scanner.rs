@@ -38,6 +38,7 @@ impl Library {
             match task {
                 Task::ScanAll => {
                     if self.scan_paths(None) {
+                        self.record_mount_points();
                         self.schedule.finish_full_scan();
                         self.events.push(Event::LibraryChanged);
                     }

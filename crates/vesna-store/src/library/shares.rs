@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
 use super::paths::{resolve_path, respell_below};
-use super::rules::Coverage;
+use super::rules::{Coverage, find_mount_point};
 use super::state::ShareRule;
 use super::{Library, OmissionReason};
 
@@ -30,8 +30,11 @@ pub struct Share {
     pub omitted: BTreeMap<OmissionReason, u64>,
     /// Whether a command or the scan is still reading files that may be offered.
     pub is_indexing: bool,
-    /// Whether the path is absent, leads elsewhere, or is empty although it has accepted files.
+    /// Whether the path is absent, leads elsewhere, or its disk is absent and has accepted files.
     pub is_missing: bool,
+    /// Whether its disk may be absent, so that its files do not count as deleted.
+    #[serde(default)]
+    pub is_disk_absent: bool,
 }
 
 impl Library {
@@ -42,6 +45,7 @@ impl Library {
         let mut shares: HashMap<u32, Share> = HashMap::new();
         for rule in rules.iter_shares() {
             let has_entries = self.table.read().get_share_counts(rule.id).entry_count > 0;
+            let is_disk_absent = rule.read_device().is_none();
             let overlaps =
                 |root: &Path| root.starts_with(&rule.path) || rule.path.starts_with(root);
             let share = Share {
@@ -53,7 +57,8 @@ impl Library {
                 size: 0,
                 omitted: BTreeMap::new(),
                 is_indexing: !is_scanned || self.schedule.has_command(overlaps),
-                is_missing: !rule.is_present() || (has_entries && rule.read_device().is_none()),
+                is_missing: !rule.is_present() || (has_entries && is_disk_absent),
+                is_disk_absent,
             };
             shares.insert(rule.id, share);
         }
@@ -80,6 +85,29 @@ impl Library {
         has_command
             || table.counts().indexing_count > 0
             || (is_starting && table.rules().iter_shares().next().is_some())
+    }
+
+    /// Stores the mount point of each share from an earlier release, once it offers a file.
+    pub(super) fn record_mount_points(&self) {
+        let rules = self.get_rules();
+        let shares = rules.iter_shares().filter(|share| {
+            share.mount_point.is_none()
+                && self.table.read().get_share_counts(share.id).offered.file_count > 0
+                && share.read_device().is_some()
+        });
+        let paths = Vec::from_iter(shares.map(|share| &share.path));
+        if paths.is_empty() {
+            return;
+        }
+        let mut transaction = self.begin_transaction();
+        for path in paths {
+            if let Some(share) = transaction.rules.get_share(path).cloned() {
+                let mount_point = Some(find_mount_point(path).to_owned());
+                transaction.rules.insert_share(ShareRule { mount_point, ..share });
+            }
+        }
+        // The next full scan tries again.
+        let _ = transaction.commit();
     }
 
     /// Returns the paths of the shares, in no particular order.

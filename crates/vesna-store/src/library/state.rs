@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
 pub use super::keyed_hash::{HashKey, KeyedHash};
-use crate::Table;
+use crate::{PublisherKey, Table};
 
 /// The key of all keyed hashes in the other tables.
 pub const KEY: Table<(), HashKey> = Table::new("library_key");
@@ -23,14 +23,21 @@ pub const WITHDRAWN_PATHS: Table<KeyedHash, ()> = Table::new("withdrawn_paths");
 /// The contents that no share offers.
 pub const EXCLUSIONS: Table<KeyedHash, Exclusion> = Table::new("exclusions");
 
+/// The withdrawn paths with files whose contents are not excluded yet, since they are still being read.
+pub const UNREAD_WITHDRAWALS: Table<EntryPath, ()> = Table::new("unread_withdrawals");
+
 /// The directories below which no directory is named. They outlast their shares.
 pub const UNNAMED_DIRECTORIES: Table<KeyedHash, ()> = Table::new("unnamed_directories");
 
 /// The contents that edits have replaced in an inner share with hidden names, with its ID.
 pub const REPLACED_CONTENTS: Table<KeyedHash, u32> = Table::new("replaced_contents");
 
-/// The paths that have no entry, and yet are not new.
+/// The paths that have no entry, and yet are not new, and the identifiers of the withdrawn files and
+/// directories, which are not new under another path either.
 pub const KNOWN_PATHS: Table<KeyedHash, KnownPath> = Table::new("known_paths");
+
+/// The renamed directories that have entries at their old paths.
+pub const DIRECTORY_MOVES: Table<(), Vec<DirectoryMove>> = Table::new("directory_moves");
 
 /// The files that `publish` has named.
 pub const PUBLICATIONS: Table<(), Vec<Publication>> = Table::new("publications");
@@ -61,10 +68,24 @@ pub struct ShareRule {
     /// another disk. It is absent where the file system has no lasting identifiers.
     #[serde(default)]
     pub directory_id: Option<u64>,
+    /// Where its disk was mounted when it was shared. While that holds, an absent path is deleted.
+    #[serde(default, with = "crate::path_format::optional")]
+    pub mount_point: Option<PathBuf>,
     /// Whether it hides its directory names, and has accepted files in place of those that may have
     /// moved elsewhere with those names. Only its removal or `--directory-names` ends that.
     #[serde(default)]
     pub was_replaced: bool,
+}
+
+/// A directory that is gone, and the one in which files of it have appeared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryMove {
+    /// The canonical path that it had.
+    #[serde(with = "crate::path_format")]
+    pub old_path: PathBuf,
+    /// The canonical path that it has.
+    #[serde(with = "crate::path_format")]
+    pub new_path: PathBuf,
 }
 
 /// The key of an [`AcceptedFile`].
@@ -100,6 +121,9 @@ pub struct Publication {
     pub directory: PathBuf,
     /// The title of the collection.
     pub title: String,
+    /// The key in the link that the command has confirmed. Earlier releases did not store it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<PublisherKey>,
     /// Whether the collection is made for it. Otherwise the collection's removal cancels it.
     pub is_new: bool,
     /// When it becomes public, in seconds since the Unix epoch.

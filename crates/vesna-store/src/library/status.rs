@@ -49,7 +49,7 @@ impl Visibility {
 pub enum EntryState {
     /// A scan has found its hash at its path.
     Offered,
-    /// Its share is absent or empty, or the file is unreadable or not scanned yet.
+    /// Its share's disk is absent, or the file is unreadable or not scanned yet.
     Unknown,
     /// Its disk is present, and the path has no file or another content.
     Missing,
@@ -73,7 +73,7 @@ pub(super) enum Observation {
     Omitted(OmissionReason),
     /// Nothing, on a disk that is present.
     Absent,
-    /// Nothing, since the share is absent or empty, or a directory above is unreadable.
+    /// Nothing, since the share's disk is absent, or a directory above is unreadable.
     Unreachable,
 }
 

@@ -10,9 +10,10 @@ use std::thread;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use walkdir::{DirEntry, WalkDir};
 
-use super::Library;
 use super::file_table::SuspendedPath;
+use super::{Library, markers};
 use crate::Error;
 
 const DOCUMENT_NAME: &str = "pending-withdrawals";
@@ -76,7 +77,41 @@ impl Library {
             roots.iter().for_each(|root| _ = self.remove_share(root));
             self.update_pending_withdrawals(|_| {});
         }
+        self.repeat_marked_withdrawals();
         Ok(())
+    }
+
+    /// Repeats the withdrawals that the database has refused in an earlier run.
+    fn repeat_marked_withdrawals(&self) {
+        let marked_targets = markers::list_markers(self.directory.path());
+        if marked_targets.is_empty() {
+            return;
+        }
+        let (rules, mut targets) = (self.get_rules(), marked_targets.clone());
+        let slots = self.iter_slots(None, |slot| Some((slot.path().to_owned(), slot.facts.entry)));
+        let shares = rules.iter_shares().map(|share| share.path.clone());
+        let episodes = rules.publications.iter().map(|own| own.path.clone());
+        // No scan may have stored the path of a pending file.
+        let walk = rules.iter_shares().flat_map(|share| WalkDir::new(&share.path)).flatten();
+        let paths = shares.chain(episodes).chain(walk.map(DirEntry::into_path));
+        let (mut withdrawn_paths, mut withdrawn_hashes) = (Vec::new(), Vec::new());
+        for (path, entry) in slots.chain(paths.map(|path| (path, None))) {
+            let ancestors = path.ancestors().filter(|it| targets.remove(&rules.key.hash_path(it)));
+            withdrawn_paths.extend(ancestors.map(Path::to_owned));
+            let hash = entry.map(|entry| entry.hash);
+            withdrawn_hashes.extend(hash.filter(|it| targets.remove(&rules.key.hash_content(it))));
+            if targets.is_empty() {
+                break;
+            }
+        }
+        withdrawn_hashes.iter().for_each(|hash| _ = self.withdraw_content(hash));
+        if !withdrawn_paths.is_empty() {
+            self.remove_paths(withdrawn_paths, Duration::ZERO);
+        }
+        // Otherwise each repetition has marked its target again.
+        if !self.has_unsaved_withdrawal() {
+            marked_targets.iter().for_each(|it| markers::delete_marker(self.directory.path(), it));
+        }
     }
 
     /// Returns whether a withdrawal waits for its transaction, or is running.

@@ -1,7 +1,8 @@
 //! Stores and applies the changes of one command.
 //!
 //! A change that offers more takes effect only once it is stored. One that offers less takes effect
-//! even if the disk refuses it, and is stored with the next transaction.
+//! even if the disk refuses it, and is stored with the next transaction. Until then, one of the
+//! [`markers`] makes a start repeat it.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsStr;
@@ -12,7 +13,6 @@ use std::sync::{Arc, Weak};
 use parking_lot::MutexGuard;
 use vesna_proto::ContentHash;
 
-use super::Library;
 use super::cache::ScannedFile;
 use super::file_table::FileTable;
 use super::keyed_hash::KeyedHash;
@@ -23,6 +23,7 @@ use super::state::{
     AcceptedFile, ENTRIES, EXCLUSIONS, EntryPath, Exclusion, KEY, KNOWN_PATHS, KnownPath,
 };
 use super::status::Observation;
+use super::{Library, markers};
 use crate::{Changeset, Error};
 
 /// The rows that are encoded at once. Each batch may write every page of the database, so a larger
@@ -69,10 +70,21 @@ pub(super) struct Journal {
     serial: u64,
     /// The changes that have taken effect, and that the disk has refused.
     unsaved_changes: Changeset,
+    /// The targets of the [`markers`] that stand for `unsaved_changes`.
+    marked_targets: Vec<KeyedHash>,
     listeners: Vec<Weak<dyn CommandListener>>,
 }
 
 impl Journal {
+    /// Records that the database has `unsaved_changes`.
+    fn clear_unsaved_changes(&mut self, library: &Library) {
+        self.unsaved_changes = Changeset::default();
+        for target in self.marked_targets.drain(..) {
+            markers::delete_marker(library.directory.path(), &target);
+        }
+        library.has_unsaved_withdrawal.store(false, Ordering::Relaxed);
+    }
+
     fn list_listeners(&self) -> Vec<Arc<dyn CommandListener>> {
         self.listeners.iter().filter_map(Weak::upgrade).collect()
     }
@@ -88,6 +100,8 @@ pub(super) struct Transaction<'a> {
     pub(super) known_paths: Vec<(KeyedHash, Option<KnownPath>)>,
     /// The contents that another one replaces at their paths, with their sizes if those are known.
     pub(super) corrected_contents: Vec<(ContentHash, Option<u64>)>,
+    /// The content that the command withdraws by its hash.
+    pub(super) withdrawn_content: Option<ContentHash>,
     /// A file that the command has read itself, since a scan skips a withdrawn path.
     pub(super) scanned_file: Option<ScannedFile>,
     /// The paths at and below which the rules have changed.
@@ -120,6 +134,7 @@ impl Library {
             exclusions: BTreeMap::new(),
             known_paths: Vec::new(),
             corrected_contents: Vec::new(),
+            withdrawn_content: None,
             scanned_file: None,
             changed_roots: Vec::new(),
             copied_hashes: HashSet::new(),
@@ -141,12 +156,11 @@ impl Library {
         if let Some(mut journal) = self.journal.try_lock()
             && self.directory.commit(journal.unsaved_changes.clone()).is_ok()
         {
-            journal.unsaved_changes = Changeset::default();
-            self.has_unsaved_withdrawal.store(false, Ordering::Relaxed);
+            journal.clear_unsaved_changes(self);
         }
     }
 
-    /// Returns whether a restart would undo a withdrawal, since the disk has refused it.
+    /// Returns whether the database lacks a withdrawal, since the disk has refused it.
     pub fn has_unsaved_withdrawal(&self) -> bool {
         self.has_unsaved_withdrawal.load(Ordering::Relaxed)
     }
@@ -183,6 +197,7 @@ impl Transaction<'_> {
     /// before the listeners learn of the command.
     pub(super) fn commit_with(mut self, apply_other_changes: impl FnOnce()) -> Result<(), Error> {
         self.exclude_corrected_contents();
+        self.prune_moves();
         self.store_changes(&self.encode_other_changes())?;
         self.apply_changes(apply_other_changes);
         Ok(())
@@ -211,8 +226,24 @@ impl Transaction<'_> {
         }
     }
 
+    /// Forgets each move that leaves no entry at its old path.
+    fn prune_moves(&mut self) {
+        if self.rules.moves.is_empty() {
+            return;
+        }
+        let removed = self.entries.iter().filter(|(_, entry)| entry.is_none());
+        let removed_paths: HashSet<_> = removed.map(|(path, _)| path).collect();
+        self.rules.moves.retain(|known| {
+            let mut remaining_entries = self.library.iter_slots(Some(&known.old_path), |slot| {
+                slot.facts.entry.filter(|_| !removed_paths.contains(&slot.path))
+            });
+            remaining_entries.next().is_some()
+        });
+    }
+
     /// Applies changes that only offer less, and returns whether they are stored.
     pub(super) fn commit_withdrawal(mut self) -> bool {
+        self.prune_moves();
         let other_changes = self.encode_other_changes();
         let is_saved = self.store_changes(&other_changes).is_ok();
         if !is_saved {
@@ -220,6 +251,12 @@ impl Transaction<'_> {
                 self.encode_file_changes().chain([other_changes]).collect();
             batches.into_iter().for_each(|batch| self.journal.unsaved_changes.append(batch));
             self.library.has_unsaved_withdrawal.store(true, Ordering::Relaxed);
+            let key = self.rules.key;
+            let paths = self.effect.withdrawn_paths.iter().map(|path| key.hash_path(path));
+            for target in paths.chain(self.withdrawn_content.map(|hash| key.hash_content(&hash))) {
+                markers::create_marker(self.library.directory.path(), &target);
+                self.journal.marked_targets.push(target);
+            }
         }
         self.apply_changes(|| {});
         is_saved
@@ -235,8 +272,7 @@ impl Transaction<'_> {
                 batches.map(|batch| self.check_preemption().map(|()| batch))
             })?;
         }
-        self.journal.unsaved_changes = Changeset::default();
-        self.library.has_unsaved_withdrawal.store(false, Ordering::Relaxed);
+        self.journal.clear_unsaved_changes(self.library);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The commands that offer less.
 
 mod changes;
+mod unread;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsStr;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, MAX_FILE_SIZE};
 use walkdir::{DirEntry, WalkDir};
 
+pub(super) use self::unread::UnreadWithdrawals;
 use super::file_stat::{FileStat, StatKey};
 use super::paths::decode_path;
 use super::state::{AcceptedFile, KnownPath};
@@ -19,7 +21,7 @@ use super::status::{EntryState, Observation};
 use super::{Library, LocalFile, OmissionReason, Visibility, compute_file_hash, names};
 use crate::Error;
 
-/// For how long a withdrawal hashes the files that no scan has read.
+/// For how long a withdrawal hashes the files that no scan has read, before it returns.
 const HASHING_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The result of [`Library::remove_share`].
@@ -39,7 +41,7 @@ pub struct ShareRemoval {
     /// Those of `hashes` that the node's mirror still offers. The library leaves it empty.
     #[serde(default)]
     pub mirror_hashes: Vec<ContentHash>,
-    /// The number of files that could not be hashed in time. Only their paths are excluded.
+    /// The number of files that are not hashed yet. Their copies are withdrawn once they are.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub unread_count: u64,
     /// Whether the removal survives a restart. If not, it is stored as soon as the disk allows.
@@ -149,6 +151,7 @@ impl Library {
     /// Withdraws each entry with `hash`, and excludes the hash even if there is none.
     pub fn withdraw_content(&self, hash: &ContentHash) -> Result<ShareRemoval, Error> {
         let mut transaction = self.begin_transaction();
+        transaction.withdrawn_content = Some(*hash);
         let table = self.table.read();
         let slots = table.find_entries(hash);
         // A path that has another content by now is not what the user has named.
@@ -216,15 +219,16 @@ impl Library {
         if targets.is_empty() {
             return Err(Error::NotShared { path: path.to_owned() });
         }
-        Ok(self.remove_paths(targets))
+        Ok(self.remove_paths(targets, HASHING_TIMEOUT))
     }
 
     /// Like [`Self::remove_share`], for a path of which only a custodian knows, as after a restore.
     pub fn remove_unknown_path(&self, path: &Path) -> ShareRemoval {
-        self.remove_paths(vec![self.resolve_known_path(path)])
+        self.remove_paths(vec![self.resolve_known_path(path)], HASHING_TIMEOUT)
     }
 
-    fn remove_paths(&self, targets: Vec<PathBuf>) -> ShareRemoval {
+    /// Withdraws the canonical `targets`. The hashing thread reads what is unread after `timeout`.
+    pub fn remove_paths(&self, targets: Vec<PathBuf>, timeout: Duration) -> ShareRemoval {
         self.expire_preview(&targets);
         let mut transaction = self.begin_transaction();
         // No other file is read, so a custodian keeps its copy of one that no share has.
@@ -236,9 +240,10 @@ impl Library {
         let mut is_saved = transaction.commit_withdrawal();
         self.close_files();
         is_saved &= self.withdraw_detached_collections(&targets).is_ok();
+        is_saved &= self.remove_former_names(&targets).is_ok();
         self.maintain_collections();
 
-        let deadline = Instant::now() + HASHING_TIMEOUT;
+        let deadline = Instant::now() + timeout;
         let rules = self.get_rules();
         let mut unread_files = Vec::new();
         for target in shared_targets {
@@ -249,10 +254,12 @@ impl Library {
             }
         }
         let is_cancelled = || self.schedule.is_stopping() || deadline <= Instant::now();
-        let result = self.exclude_unread_files(unread_files, is_cancelled);
+        let (result, remaining_files) = self.exclude_unread_files(unread_files, is_cancelled);
+        is_saved &= self.defer_unread_files(remaining_files);
         old_copy_count += result.withdrawn_copy_count as usize;
         is_saved &= result.is_saved;
         files.hashes.extend(result.hashes);
+        is_saved &= self.withdraw_former_paths(&targets);
         self.request_purge();
         self.maintain_collections();
 
@@ -268,6 +275,26 @@ impl Library {
             unread_count: result.unread_count,
             is_saved,
         }
+    }
+
+    /// Withdraws the entries that have stayed at the former paths of `targets`. Returns whether that
+    /// is stored.
+    fn withdraw_former_paths(&self, targets: &[PathBuf]) -> bool {
+        let paths =
+            Vec::from_iter(targets.iter().flat_map(|target| self.list_former_paths(target)));
+        if paths.is_empty() {
+            return true;
+        }
+        let mut transaction = self.begin_transaction();
+        transaction.withdraw_paths(&paths);
+        transaction.commit_withdrawal()
+    }
+
+    /// Returns the former paths of `path`, and of the directories below it, that have entries.
+    fn list_former_paths(&self, path: &Path) -> Vec<PathBuf> {
+        let mut paths = self.get_rules().list_former_paths(path);
+        paths.retain(|path| self.iter_slots(Some(path), |slot| slot.facts.entry).next().is_some());
+        paths
     }
 
     /// Returns the offered files that have one of `hashes`, other than those at and below `roots`.
@@ -304,6 +331,7 @@ impl Library {
             || rules.iter_shares().any(|share| share.path.starts_with(path))
             || tracked_files.next().is_some()
             || self.is_listed_path(path)
+            || !self.list_former_paths(path).is_empty()
     }
 
     /// Lists `path` among the omissions without waiting for a scan.
@@ -343,29 +371,33 @@ impl Library {
     }
 
     /// Hashes `files` until `is_cancelled`, and excludes their contents. Each comes with the
-    /// withdrawn path that covers it.
+    /// withdrawn path that covers it. It also returns those that the cancellation has left unread.
     pub(super) fn exclude_unread_files(
         &self,
-        files: Vec<(PathBuf, PathBuf)>,
+        files: impl IntoIterator<Item = (PathBuf, PathBuf)>,
         is_cancelled: impl Fn() -> bool,
-    ) -> ShareRemoval {
+    ) -> (ShareRemoval, Vec<(PathBuf, PathBuf)>) {
         let mut removal = ShareRemoval { is_saved: true, ..ShareRemoval::default() };
-        let mut contents = Vec::new();
+        let (mut contents, mut remaining_files) = (Vec::new(), Vec::new());
         for (withdrawn_path, path) in files {
             match FileStat::read(&path).zip(compute_file_hash(&path, &is_cancelled).ok()) {
-                Some((stat, hash)) => contents.push((withdrawn_path, hash, stat.size)),
-                None => removal.unread_count += 1,
+                Some((stat, hash)) => contents.push((withdrawn_path, path, hash, stat.size)),
+                None => {
+                    removal.unread_count += 1;
+                    remaining_files.extend(is_cancelled().then_some((withdrawn_path, path)));
+                }
             }
         }
         if contents.is_empty() {
-            return removal;
+            return (removal, remaining_files);
         }
         let mut transaction = self.begin_transaction();
-        for (withdrawn_path, hash, size) in contents {
+        for (withdrawn_path, path, hash, size) in contents {
             // A later command may have named the path again.
             if transaction.rules.is_withdrawn(&withdrawn_path) {
                 let fingerprint = transaction.rules.key.hash_path(&withdrawn_path);
                 transaction.exclude_content(hash, Some(size), Some(fingerprint));
+                transaction.record_moves(&hash, &path);
                 removal.hashes.insert(hash);
             }
         }
@@ -375,7 +407,7 @@ impl Library {
             .count() as u64;
         transaction.effect.intact = transaction.effect.withdrawn.clone();
         removal.is_saved = transaction.commit_withdrawal();
-        removal
+        (removal, remaining_files)
     }
 
     /// Records in memory that the file at the canonical `path` is deleted.

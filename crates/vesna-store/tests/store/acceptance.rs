@@ -4,6 +4,8 @@ use std::fs;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use vesna_store::OmissionReason::*;
@@ -491,4 +493,107 @@ fn transaction_of_several_batches_is_stored_whole() {
     fixture.rename("share/0", "share/moved");
     fixture.index_share("share");
     assert_eq!(fixture.library().list_shares()[0].omitted[&WithdrawnCopy], 1200);
+}
+
+#[test]
+fn withdrawal_goes_on_reading_its_files_after_its_timeout_and_after_a_restart() {
+    for has_restart in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.write_recording("share/public.ogg", 100);
+        fixture.index_share("share");
+        for number in 0..200 {
+            fixture.write_recording(&format!("share/private/{number}.ogg"), 100_000);
+        }
+        let targets = vec![fixture.get_path("share/private")];
+        assert!(fixture.library().remove_paths(targets, Duration::ZERO).unread_count > 0);
+        if has_restart {
+            fixture = fixture.restart(|_| {});
+        }
+        for number in 0..200 {
+            fixture
+                .copy_file(&format!("share/private/{number}.ogg"), &format!("share/{number}.ogg"));
+        }
+        fixture.index_share("share");
+        assert_eq!(fixture.list_names(), ["public.ogg"]);
+    }
+}
+
+#[test]
+fn entry_is_missing_if_its_share_is_emptied_or_deleted_on_a_disk_that_is_present() {
+    for deleted_path in ["disk/share/a.ogg", "disk/share", "disk"] {
+        let mut fixture = Fixture::new();
+        fixture.write_recording("disk/share/a.ogg", 100);
+        fixture.index_share("disk/share");
+        let fixture = fixture.restart_and_scan(|root| {
+            let path = root.join(deleted_path);
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+        });
+        assert_eq!(
+            fixture.get_state("disk/share/a.ogg"),
+            Some(EntryState::Missing),
+            "{deleted_path}"
+        );
+    }
+}
+
+#[test]
+fn file_with_a_decomposed_name_is_withdrawn_under_its_composed_name() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/Мои\u{306}/Андреи\u{306}.ogg", 100);
+    fixture.index_share("share");
+    fixture.remove_share("share/Мой/Андрей.ogg");
+    assert_eq!(fixture.list_names(), [""; 0]);
+}
+
+#[test]
+fn command_leaves_out_a_file_that_a_copy_extends_without_keeping_it_open() {
+    let mut fixture = Fixture::new();
+    let (path, is_finished) = (fixture.get_path("share/partial.ogg"), AtomicBool::new(false));
+    fixture.write_recording("share/partial.ogg", 4_000_000);
+    let acceptance = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for size in (4_000_001..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                fs::File::options().write(true).open(&path).unwrap().set_len(size).unwrap();
+                std::thread::sleep(Duration::from_millis(300));
+            }
+        });
+        let result =
+            fixture.library().add_share(&fixture.get_path("share"), ShareOptions::default());
+        is_finished.store(true, Ordering::Relaxed);
+        result
+    });
+    assert_eq!(acceptance.unwrap().accepted.file_count, 0);
+    assert_eq!(fixture.share_and_list("share"), ["partial.ogg"]);
+}
+
+#[test]
+#[should_panic(expected = "the first part is offered")]
+fn known_issue_command_accepts_the_first_part_of_a_stalled_copy() {
+    let mut fixture = Fixture::new();
+    let recording = crate::fixture::Recording::new("episode.ogg", 100_000);
+    fs::write(fixture.get_path("share/episode.ogg"), &recording.content[..50_000]).unwrap();
+    assert!(fixture.share_and_list("share").is_empty(), "the first part is offered");
+}
+
+#[test]
+fn withdrawal_of_a_renamed_directory_covers_the_files_that_were_deleted_from_it() {
+    for (is_accepted, target) in
+        [(true, "share/new"), (false, "share/new"), (true, "share/new/d/pinned.ogg")]
+    {
+        let mut fixture = Fixture::new();
+        let [pinned, other, _] =
+            ["share/old/d/pinned.ogg", "share/other/deleted.ogg", "share/old/e/kept.ogg"]
+                .map(|path| fixture.write_recording(path, 100).info.hash);
+        fixture.index_share("share");
+        fs::remove_dir_all(fixture.get_path("share/old/d")).unwrap();
+        fs::remove_dir_all(fixture.get_path("share/other")).unwrap();
+        fixture.rename("share/old", "share/new");
+        if is_accepted {
+            fixture.index_share("share");
+            fixture = fixture.restart_and_scan(|_| {});
+        }
+        fixture.remove_share(target);
+        let actual = [pinned, other].map(|hash| fixture.library().is_content_withdrawn(&hash));
+        assert_eq!(actual, [true, false], "{is_accepted} {target}");
+    }
 }

@@ -135,3 +135,47 @@ fn other_directory_at_the_path_of_the_share_is_not_accepted() {
     fixture.wait_until(|fixture| fixture.list_names().iter().any(|name| name == "marker.ogg"));
     assert_eq!(fixture.list_names(), ["a.ogg", "marker.ogg"]);
 }
+
+#[test]
+fn edited_and_renamed_file_and_a_renamed_withdrawn_directory_are_not_new() {
+    let mut fixture = Fixture::new();
+    for path in ["share/public.ogg", "share/withdrawn.ogg", "share/private/memo.ogg"] {
+        fixture.write_recording(path, 100);
+    }
+    // A file system without exact creation times has no lasting identifier for a file.
+    let created_at = fs::metadata(fixture.get_path("share/private")).unwrap().created();
+    let time = created_at.map(|time| time.duration_since(std::time::UNIX_EPOCH).unwrap());
+    if !time.is_ok_and(|time| !time.subsec_nanos().is_multiple_of(10_000_000)) {
+        return;
+    }
+    set_auto(&mut fixture, true);
+    fixture.remove_share("share/private");
+    fixture.remove_share("share/withdrawn.ogg");
+    for (source, destination, edited) in [
+        ("share/public.ogg", "share/edit.ogg", "share/edit.ogg"),
+        ("share/withdrawn.ogg", "share/excerpt.ogg", "share/excerpt.ogg"),
+        ("share/private", "share/sources", "share/sources/new.ogg"),
+    ] {
+        fixture.rename(source, destination);
+        fixture.write_recording(edited, 200);
+    }
+    wait_for_decisions(&mut fixture, "1.ogg");
+    assert_eq!(fixture.list_names(), ["1.ogg"]);
+
+    fixture.index_share("share/sources");
+    wait_for_decisions(&mut fixture, "2.ogg");
+    fixture.write_recording("share/sources/later.ogg", 200);
+    fixture.wait_until(|fixture| fixture.list_names().iter().any(|name| name == "later.ogg"));
+}
+
+#[test]
+#[should_panic(expected = "the excerpt is offered")]
+fn known_issue_auto_accepts_an_excerpt_of_a_withdrawn_file() {
+    let mut fixture = Fixture::new();
+    let recording = fixture.write_recording("share/interview.ogg", 1000);
+    set_auto(&mut fixture, true);
+    fixture.remove_share("share/interview.ogg");
+    fs::write(fixture.get_path("share/excerpt.ogg"), &recording.content[..500]).unwrap();
+    wait_for_decisions(&mut fixture, "1.ogg");
+    assert!(fixture.list_names() == ["1.ogg"], "the excerpt is offered");
+}

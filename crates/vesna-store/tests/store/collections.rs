@@ -334,8 +334,12 @@ fn withdrawing_an_unlisted_episode_after_a_rotation_keeps_the_collection_offered
     });
     fixture.library().remove_share(&new_path).unwrap();
     fixture.index_share("share");
-    assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Incomplete);
-    assert!(fetch_collection(&mut fixture, &own).is_ok());
+    let revised = fixture.library().list_collections().remove(0);
+    assert_eq!(
+        (revised.state, &revised.claim.stable_link),
+        (CollectionState::Offered, &own.claim.stable_link)
+    );
+    assert_eq!(fetch_collection(&mut fixture, &revised).unwrap().members.len(), 2);
 }
 
 #[test]
@@ -351,4 +355,32 @@ fn export_stops_at_a_file_that_is_withdrawn_meanwhile() {
     });
     assert!(result.unwrap_err().to_string().contains("withdrawn during the export"));
     assert!(!list_files(&stick).iter().any(|path| path.ends_with(EPISODES[1])));
+}
+
+/// Returns the paths in the offered list after `change`, which gets the collection's directory.
+fn list_paths_after(change: impl FnOnce(&Fixture, &std::path::Path)) -> Vec<String> {
+    let mut fixture = share_series();
+    change(&fixture, &create_collection(&fixture, true).unwrap().path);
+    assert!(fixture.library().refresh_index(Duration::from_secs(120)));
+    let own = fixture.library().list_collections().remove(0);
+    let members = fetch_collection(&mut fixture, &own).unwrap().members;
+    members.into_iter().map(|member| member.path).collect()
+}
+
+#[test]
+fn withdrawal_of_an_edited_and_renamed_file_takes_its_former_name_out_of_the_list() {
+    let paths = list_paths_after(|fixture, directory| {
+        fs::remove_file(directory.join(EPISODES[0])).unwrap();
+        fs::write(directory.join("2.ogg"), "cut").unwrap();
+        fixture.library().remove_share(&directory.join("2.ogg")).unwrap();
+    });
+    assert_eq!(paths, EPISODES[1..]);
+}
+
+#[test]
+#[should_panic(expected = "the list has the name of the deleted file")]
+fn known_issue_collection_names_a_deleted_file_until_a_command() {
+    let paths =
+        list_paths_after(|_, directory| fs::remove_file(directory.join(EPISODES[0])).unwrap());
+    assert!(paths == EPISODES[1..], "the list has the name of the deleted file");
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{ContentHash, PublicationStatus, PublishOptions, PublishResult};
 
 use super::handler::{App, AppRouter, Input, JsonResult, resolve_path};
-use crate::typed_time::{find_zone, parse_time};
+use crate::typed_time::{find_zone, has_full_date, parse_time};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,6 +20,8 @@ pub struct PublishRequest {
     pub path: PathBuf,
     pub at: Option<String>,
     pub time_zone: Option<String>,
+    #[serde(default)]
+    pub has_full_date: bool,
     pub title: Option<String>,
     #[serde(default)]
     pub accepts_flagged: bool,
@@ -43,13 +45,15 @@ async fn publish_file(
     app: App,
     Input(request): Input<PublishRequest>,
 ) -> JsonResult<PublishResult> {
-    let PublishRequest { path, at, time_zone, title, accepts_flagged, reviewed_hash } = request;
+    let has_full_date = request.has_full_date || request.at.as_deref().is_some_and(has_full_date);
+    let PublishRequest { path, at, time_zone, title, accepts_flagged, reviewed_hash, .. } = request;
     let mut now = Zoned::now();
     if let Some(name) = time_zone {
         now = now.with_time_zone(find_zone(&name).unwrap_or_else(TimeZone::unknown));
     }
     let time = at.map(|text| parse_time(&text, &now)).transpose()?;
     let release_unix_s = time.map(|time| time.timestamp().as_second().unsigned_abs());
-    let options = PublishOptions { release_unix_s, title, accepts_flagged, reviewed_hash };
+    let options =
+        PublishOptions { release_unix_s, has_full_date, title, accepts_flagged, reviewed_hash };
     Ok(Json(app.node.publish_file(resolve_path("path", &path)?, options).await?))
 }

@@ -13,7 +13,7 @@ use super::output::{Format, can_prompt, confirm_action, print_notice};
 use super::share::describe_kind;
 use crate::api::Client;
 use crate::api::types::{PublicationList, PublishRequest};
-use crate::typed_time::{format_time, parse_time};
+use crate::typed_time::{format_time, has_full_date, parse_time};
 
 #[derive(Args)]
 pub(super) struct PublishArguments {
@@ -47,14 +47,15 @@ pub(super) fn run_publish(
     let Some(file) = file else { return list_publications(client, format) };
     // The node's own time zone may differ, as a service's does.
     let now = Zoned::now();
-    let time = at.map(|first| parse_time(&[vec![first], time_words].concat().join(" "), &now));
-    let time = time.transpose()?;
+    let text = at.map(|first| [vec![first], time_words].concat().join(" "));
+    let time = text.as_ref().map(|text| parse_time(text, &now)).transpose()?;
     let mut request = PublishRequest {
         path: make_absolute(&file)?,
         at: time
             .as_ref()
             .map(|time| if *time == now { "now".into() } else { time.timestamp().to_string() }),
         time_zone: None,
+        has_full_date: text.as_deref().is_some_and(has_full_date),
         title,
         accepts_flagged: flagged,
         reviewed_hash: None,

@@ -30,12 +30,13 @@ const AUTO_NOTICE: &str = "With --auto, each new recording in this directory is 
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
     then deletes them, or only withholds one that you lack. `vesna deposit files` shows what it \
     still has.";
-const MISSING_SHARE_WARNING: &str = "your custodian goes on serving and releasing the files of an \
-    empty or absent share; `vesna share remove PATH` ends that";
+const MISSING_SHARE_WARNING: &str = "your custodian goes on serving and releasing the files of a \
+    share whose disk is absent; `vesna share remove PATH` ends that";
 const CATALOG_NOTICE: &str = "If somebody else's catalog lists a withdrawn file, mirrors keep \
     serving it until its maintainer runs `vesna catalog remove` with its link.";
-const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
-    would undo it; make room on that disk, and the running node stores it by itself";
+const UNSAVED_ERROR: &str = "the withdrawal applies, but could not be stored in full; make room on \
+    the data directory's disk, and the node stores it by itself; if that disk is read-only, a \
+    restart would undo it";
 
 #[derive(Subcommand)]
 pub(super) enum ShareCommand {
@@ -274,7 +275,9 @@ pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
         share.is_missing || share.omitted.range(..=OmissionReason::Unreadable).next().is_some()
     });
     let mut warnings = Vec::from_iter(shares.iter().map(describe_share));
-    if shares.iter().any(|share| share.is_missing) && super::deposit::has_custodian(client)? {
+    if shares.iter().any(|share| share.is_missing && share.is_disk_absent)
+        && super::deposit::has_custodian(client)?
+    {
         warnings.push(MISSING_SHARE_WARNING.to_owned());
     }
     Ok(warnings)
@@ -364,8 +367,8 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
     if removal.unread_count > 0 {
         let files = format_count(removal.unread_count, "file");
         print_notice(format_args!(
-            "Vesna could not read {files} in time, and has withdrawn only the paths. A copy of such \
-             a file, or the file under another path, counts as new."
+            "Vesna could not read {files} in time. It goes on, and withdraws their copies as it \
+             reads them. Leave them where they are: one that it cannot read counts as new elsewhere."
         ));
     }
     for hash in &removal.mirror_hashes {

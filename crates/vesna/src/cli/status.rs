@@ -78,8 +78,8 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ));
     }
     if status.has_unsaved_withdrawal {
-        let text = "a withdrawal is not saved, so a restart would undo it; make room on the data \
-                    directory's disk";
+        let text = "a withdrawal is not saved in full; make room on the data directory's disk, or \
+                    make it writable before a restart";
         rows.push(("Warning", text.to_owned()));
     }
     if status.has_unsaved_publishing_key {

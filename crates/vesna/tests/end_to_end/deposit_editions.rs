@@ -150,7 +150,7 @@ fn commands_report_the_deleted_files_that_the_custodian_still_serves() {
     assert!(!notices.contains("Still pinned"), "{notices}");
 
     assert!(!publisher.expect_success(&["status"]).contains("goes on serving"));
-    fs::remove_dir_all(publisher.resolve_path("radio")).unwrap();
+    publisher.unplug_disk("radio", "unplugged");
     wait_until(|| publisher.expect_success(&["status"]).contains("goes on serving"));
 }
 

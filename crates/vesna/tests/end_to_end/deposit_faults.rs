@@ -134,10 +134,20 @@ fn emptied_original_hides_the_deposited_copy_and_keeps_it() {
 }
 
 #[test]
+fn deleted_share_is_withheld_and_its_only_copies_are_kept() {
+    let [publisher, custodian, stranger] = &start_line();
+    deposit_episodes(publisher, custodian);
+    fs::remove_dir_all(publisher.resolve_path("radio")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 0, 2]);
+    assert_eq!((count_stored_files(custodian), search_names(stranger)), (2, vec![]));
+    assert!(!publisher.expect_success(&["status"]).contains("goes on serving"));
+}
+
+#[test]
 fn absent_share_changes_nothing_and_its_removal_deletes_no_only_copy() {
     let [publisher, custodian, stranger] = &start_line();
     deposit_episodes(publisher, custodian);
-    fs::rename(publisher.resolve_path("radio"), publisher.resolve_path("moved")).unwrap();
+    publisher.unplug_disk("radio", "moved");
     wait_for_deposit(publisher, "complete", [0, 1, 1, 2]);
     publisher.expect_success(&["share", "remove", "radio"]);
     wait_for_deposit(publisher, "complete", [0, 0, 0, 2]);

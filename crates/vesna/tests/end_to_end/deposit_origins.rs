@@ -225,7 +225,7 @@ fn withdrawn_file_does_not_return_with_its_share() {
     deposit_missing_files(&publisher, &custodian);
     let [path, absent_path] = ["radio", "absent"].map(|name| publisher.resolve_path(name));
     publisher.stop_process();
-    fs::rename(&path, &absent_path).unwrap();
+    publisher.unplug_disk("radio", "absent");
     publisher.run(&[]);
     wait_for_deposit(&publisher, "complete", [0, 0, 4, 4]);
     publisher.expect_success(&["deposit", "withdraw", &blake3::hash(b"present").to_string()]);

@@ -202,7 +202,7 @@ fn backlog_waits_for_an_absent_share_until_that_is_removed() {
     publisher.write_file("drafts/draft.mp3", b"second");
     publisher.expect_success(&["share", "add", "drafts"]);
     wait_until(|| get_status(publisher)["own"]["queued"]["file_count"] == 2);
-    fs::remove_dir_all(publisher.resolve_path("drafts")).unwrap();
+    publisher.unplug_disk("drafts", "unplugged");
     start_deposit(publisher, custodian);
     wait_for_deposit(publisher, "sending", [1, 1, 0, 0]);
     publisher.expect_success(&["share", "remove", "drafts"]);

@@ -107,7 +107,7 @@ fn later_file_waits_for_its_release_and_only_a_withdrawal_removes_one() {
     wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
 
     let [path, unmounted_path] = ["radio", "unmounted"].map(|name| publisher.resolve_path(name));
-    fs::rename(&path, &unmounted_path).unwrap();
+    publisher.unplug_disk("radio", "unmounted");
     wait_for_deposit(publisher, "complete", [0, 0, 3, 2]);
     assert!(!publisher.build_command(&["deposit", "stop"]).output().unwrap().status.success());
     fs::rename(&unmounted_path, &path).unwrap();

@@ -107,6 +107,16 @@ impl TestNode {
         );
     }
 
+    /// Moves the directory `path` to `destination`, and in the same step leaves an empty one there,
+    /// as the mount point of an absent disk is. A plain rename would count as a deletion.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn unplug_disk(&self, path: &str, destination: &str) {
+        use rustix::fs::{CWD, RenameFlags, renameat_with};
+        let [path, destination] = [path, destination].map(|path| self.resolve_path(path));
+        fs::create_dir(&destination).unwrap();
+        renameat_with(CWD, path, CWD, destination, RenameFlags::EXCHANGE).unwrap();
+    }
+
     /// Shifts the node's wall clock by `offset_days` from its next start. It needs libfaketime.
     #[cfg(target_os = "linux")]
     pub(crate) fn set_clock_offset(&mut self, offset_days: i32) {

@@ -163,6 +163,29 @@ fn withdrawal_takes_effect_while_nothing_can_be_written_and_is_stored_later() {
 
 #[cfg(target_os = "linux")]
 #[test]
+fn withdrawal_on_a_full_disk_survives_a_crash() {
+    for path in ["radio/1991/memo.mp3", "radio/1991", "radio"] {
+        let mut node = TestNode::new();
+        node.init(&[]);
+        node.run_with_faulty_disk();
+        node.share_file("1991/memo.mp3", b"memo");
+        node.set_writes_failing(true);
+        node.build_command(&["share", "remove", path]).output().unwrap();
+        node.kill();
+        node.run(&[]);
+        node.wait_for_indexing();
+        assert_eq!(list_public_names(&node), [""; 0], "{path}");
+
+        node.expect_success(&["share", "add", path]);
+        node.kill();
+        node.run(&[]);
+        node.wait_for_indexing();
+        assert_eq!(list_public_names(&node).len(), 1, "{path}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
 fn status_reports_a_withdrawal_as_unsaved_until_it_is_stored() {
     let mut node = TestNode::new();
     node.init(&[]);

@@ -16,17 +16,17 @@ use crate::publications::{
 
 const SECOND_PATH: &str = "radio/Эфир/2.mp3";
 
-/// Returns a node with a faulty disk and a programme whose edition fills many pages of the database.
+/// Returns a node with a faulty disk and a programme whose next edition fills many pages of the database.
 fn start_with_long_programme() -> TestNode {
     let mut node = TestNode::new();
     node.init(&[]);
     node.run_with_faulty_disk();
-    for number in 0..200 {
+    publish_episode(&node, "1.mp3");
+    for number in 1..200 {
         let name = format!("{} {number}.mp3", "evening news ".repeat(15));
         node.write_file(&format!("radio/Эфир/{name}"), name.as_bytes());
     }
     node.expect_success(&["share", "add", "radio"]);
-    node.expect_success(&["collection", "create", "radio/Эфир", "--sign"]);
     node
 }
 
@@ -74,6 +74,7 @@ fn failed_publish_has_published_nothing() {
 #[test]
 fn failed_redirect_keeps_the_key_and_can_be_repeated() {
     let mut node = start_with_long_programme();
+    node.expect_success(&["collection", "create", "radio/Эфир"]);
     export_key(&node);
     let old_key = node.query_json(&["publisher", "key"]);
     fail_each_write(&mut node, &["publisher", "redirect"], |node| {
@@ -165,10 +166,7 @@ fn edition_keeps_the_episodes_that_the_node_cannot_read_now() {
     publisher.expect_success(&["share", "add", "radio"]);
     publisher.expect_success(&["share", "add", "radio/Эфир/archive", "--no-auto"]);
     publish_episode(&publisher, "1.mp3");
-    // The mount point of an absent disk is an empty directory.
-    let archive_path = publisher.resolve_path("radio/Эфир/archive");
-    fs::rename(&archive_path, publisher.resolve_path("unplugged")).unwrap();
-    fs::create_dir(&archive_path).unwrap();
+    publisher.unplug_disk("radio/Эфир/archive", "unplugged");
     wait_until(|| list_offered_names(&publisher) == ["1.mp3"]);
     publisher.write_file(SECOND_PATH, b"second");
     publisher.expect_success(&["publish", SECOND_PATH]);
@@ -236,4 +234,57 @@ fn moved_share_continues_its_stable_link_before_a_scan_has_noticed_the_move() {
     fs::rename(publisher.resolve_path("disk"), publisher.resolve_path("larger")).unwrap();
     publisher.expect_success(&["share", "add", "larger/radio"]);
     assert_eq!(get_stable_link(&create_collection("larger/radio/news")), link);
+}
+
+#[test]
+fn time_with_a_full_date_needs_no_online_friend() {
+    let publisher = TestNode::start();
+    publish_episode(&publisher, "1.mp3");
+    publisher.write_file(SECOND_PATH, b"second");
+    let time = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(72);
+    publisher.expect_success(&[
+        "publish",
+        SECOND_PATH,
+        "--at",
+        &time.strftime("%F %R UTC").to_string(),
+    ]);
+    assert_eq!(list_stages(&publisher), ["waiting"]);
+    assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+}
+
+#[test]
+fn imported_key_of_another_publisher_signs_no_episode() {
+    let mut nodes @ [_, _] = start_line();
+    let signer = publish_episode(&nodes[0], "1.mp3")["publisher_key"].clone();
+    publish_episode(&nodes[1], "other.mp3");
+    let [own_path, other_path] = nodes.each_ref().map(export_key);
+    let import_key = |node: &TestNode, path: &str| {
+        let options = ["--replace", "--key-passphrase-file", "passphrase"];
+        node.expect_success(&[&["publisher", "import", path], &options[..]].concat());
+    };
+    nodes[0].write_file(SECOND_PATH, b"second");
+    nodes[0].expect_success(&["publish", SECOND_PATH, "--at", "in 2h"]);
+    import_key(&nodes[0], &other_path);
+    nodes.iter_mut().rev().for_each(|node| restart_after_days(node, 1));
+    wait_until(|| {
+        list_stages(&nodes[0]) != ["waiting"] && list_stages(&nodes[0]) != ["unconfirmed"]
+    });
+    nodes[0].expect_failure(&["publish", SECOND_PATH], "signed with another key");
+    assert_eq!(nodes[0].query_json(&["collection", "list"])[0]["publisher_key"], signer);
+
+    import_key(&nodes[0], &own_path);
+    nodes[0].expect_success(&["publish", SECOND_PATH]);
+    assert_eq!(count_listed_files(&nodes[0]), 2);
+}
+
+#[test]
+fn link_has_the_working_key_once_the_root_key_is_revoked() {
+    let [publisher, listener] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    export_key(&publisher);
+    publisher.expect_success(&["publisher", "revoke", "--root", "--output", "revocation"]);
+    publisher.expect_success(&["publisher", "redirect"]);
+    publisher.expect_success(&["publisher", "revoke", "--from", "revocation", "--yes"]);
+    let link = get_stable_link(&publish_episode(&publisher, "2.mp3"));
+    assert_eq!(show_files(&listener, &link).len(), 2);
 }

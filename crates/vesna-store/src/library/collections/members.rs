@@ -4,12 +4,14 @@
 //! known to be withdrawn, replaced, moved or deleted, and never because the node cannot see it now.
 
 use std::collections::HashSet;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use vesna_proto::ContentHash;
 
 use super::offering::{Offering, name_member};
 use super::state::MemberState;
+use crate::library::scan::{Absence, classify_absence};
 use crate::library::{EntryState, Library, LocalFile};
 use crate::{CollectionMember, Error};
 
@@ -66,6 +68,27 @@ impl Library {
         }
         members.sort_by(|left, right| natord::compare_ignore_case(&left.path, &right.path));
         Ok(members)
+    }
+
+    /// Returns whether the library has had `member`, and its path is now free on a disk that is
+    /// present. It reads the disk, since no scan may have noticed that yet.
+    pub(super) fn has_left_path(&self, root: &Path, member: &CollectionMember) -> bool {
+        let entries = self.list_entries(&member.hash);
+        let is_listed =
+            |path: &Path| name_member(root, path).is_some_and(|name| name == member.path);
+        // Only the library has the bytes of a name that was decoded from a legacy encoding.
+        let own_entry = entries.iter().find(|entry| is_listed(&entry.path));
+        let path = own_entry.map_or_else(|| root.join(&member.path), |entry| entry.path.clone());
+        let entry =
+            self.table.read().find_by_path(path.as_os_str()).and_then(|slot| slot.facts.entry);
+        (!entries.is_empty() || self.is_content_replaced(&member.hash))
+            && path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+            && self.find_share(&path).is_some_and(|share| {
+                matches!(
+                    classify_absence(&path, entry.as_ref(), share.read_device()),
+                    Absence::Deleted
+                )
+            })
     }
 
     /// Returns whether `member` is accepted, and its disk is absent or its file is not read yet.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use crate::collection::{check_title, normalize_title};
 use crate::library::Library;
 use crate::library::rules::Rules;
-use crate::{Error, PublicationError, StableLink};
+use crate::{Error, PublicationError, PublisherKey, StableLink};
 
 impl Library {
     /// Returns whether a custodian serves the library, and this node does not.
@@ -66,10 +66,29 @@ impl Library {
         let previous =
             offerings.extract_if(.., |offering| offering.path() == Some(directory)).last();
         self.check_title(previous.as_deref(), title, true, false)?;
+        self.check_programme_key(previous.and_then(|old| Some(old.get_own()?.key)), title)?;
         self.release_title(&mut offerings, title)?;
         self.list_members(directory)?;
         let key = self.reserve_edition(title)?.key.public_key();
         Ok(self.find_root_link(StableLink::new(key, title)))
+    }
+
+    /// Fails unless the links of `key`, under which the programme `title` is known, reach the user's
+    /// present key. An imported key of another publisher must not sign that programme.
+    pub(in crate::library) fn check_programme_key(
+        &self,
+        key: Option<PublisherKey>,
+        title: &str,
+    ) -> Result<(), PublicationError> {
+        let own_key = self.publishers().get_own_key();
+        let is_own = |key| {
+            self.publishers().has_used_key(key)
+                || self.list_redirected_keys(key).into_iter().any(|target| Some(target) == own_key)
+        };
+        match key.is_none_or(is_own) {
+            true => Ok(()),
+            false => Err(PublicationError::PublicationKeyChanged { title: title.to_owned() }),
+        }
     }
 
     /// Returns the hashes of the offered files of the programme of the file `path`.

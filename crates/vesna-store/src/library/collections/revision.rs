@@ -4,11 +4,12 @@
 //! custodian knows which. So every kept edition from the first affected one on is signed again, the
 //! oldest first. Their serials keep their order, and each names the hashes that it replaces.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::offering::Offering;
 use super::record::{Record, StoredEdition};
 use super::state::MemberState;
+use super::storage::Ending;
 use crate::collection::{Signer, describe_unsigned};
 use crate::library::Library;
 use crate::{Collection, CollectionMember, Edition, EditionStatus, Error};
@@ -35,7 +36,8 @@ impl Library {
         {
             editions.extend(newest.take());
             if let Some(listed) = listed.filter(|listed| self.can_sign_again(offering, listed)) {
-                newest = self.revise_edition(root, old, listed, &mut last_serial)?;
+                let members = self.list_remaining_members(root, listed);
+                newest = self.revise_edition(old, listed, &members, &mut last_serial)?;
             }
             match &mut newest {
                 Some(edition) => edition.replaces.append(&mut replaced_hashes),
@@ -58,6 +60,35 @@ impl Library {
             }
         }
         Ok(Some(record))
+    }
+
+    /// Takes the deleted and renamed files out of each collection that has one of `withdrawn_paths`
+    /// in its directory, since any of them may be the former name of a withdrawn file. A custodian
+    /// withholds a list with such a file by itself.
+    pub(in crate::library) fn remove_former_names(
+        &self,
+        withdrawn_paths: &[PathBuf],
+    ) -> Result<(), Error> {
+        self.update_offerings(Ending::Withdrawn, |offerings| {
+            for offering in offerings.iter_mut().filter(|offering| offering.is_own()) {
+                if let Some((root, listed)) = offering.path().zip(offering.collection.as_ref())
+                    && !self.has_custodian()
+                    && withdrawn_paths.iter().any(|path| path.starts_with(root))
+                    && self.can_sign_again(offering, listed)
+                {
+                    let mut members = self.list_remaining_members(root, listed);
+                    members.retain(|member| !self.has_left_path(root, member));
+                    let (old, mut serial) = (&offering.record.edition, listed.serial);
+                    if members.len() < listed.members.len()
+                        && let Some(edition) =
+                            self.revise_edition(old, listed, &members, &mut serial)?
+                    {
+                        *offering = Offering::new(Record { edition, ..offering.record.clone() });
+                    }
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Returns the index of the first edition that would lose to an earlier one of its link, which
@@ -86,25 +117,23 @@ impl Library {
             })
     }
 
-    /// Returns `old` without its withdrawn files, unless none remains. It raises `last_serial`.
+    /// Returns `old` with only `members`, unless there is none. It raises `last_serial`.
     fn revise_edition(
         &self,
-        root: &Path,
         old: &StoredEdition,
         listed: &Collection,
+        members: &[CollectionMember],
         last_serial: &mut u64,
     ) -> Result<Option<StoredEdition>, Error> {
-        let members = self.list_remaining_members(root, listed);
         if members.is_empty() {
             return Ok(None);
         }
         let mut edition = if listed.publisher_key.is_some() {
             let Signer { key, serial } = self.reserve_edition(&listed.title)?;
             *last_serial = serial.max(last_serial.saturating_add(1));
-            (&Edition::sign_files(&key, *last_serial, &listed.title, &members, Some(listed))?)
-                .into()
+            (&Edition::sign_files(&key, *last_serial, &listed.title, members, Some(listed))?).into()
         } else {
-            encode_unsigned(&listed.title, &members)?
+            encode_unsigned(&listed.title, members)?
         };
         edition.replaces.clone_from(&old.replaces);
         edition.original_serial = old.original_serial.or(Some(listed.serial));

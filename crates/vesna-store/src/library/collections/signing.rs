@@ -51,11 +51,21 @@ impl Library {
     /// the first key that this one has replaced.
     pub(crate) fn find_root_link(&self, mut link: StableLink) -> StableLink {
         if self.publishers().get_own_key() == Some(link.key)
-            && let Some(key) = self.publishers().find_root_key()
+            && let Some(key) = self.find_root_key()
         {
             link.key = key;
         }
         link
+    }
+
+    /// Returns the first of the user's former keys whose links reach the present one. A revocation
+    /// ends the links of its key, and of those before it.
+    pub fn find_root_key(&self) -> Option<PublisherKey> {
+        let is_valid = |key: &PublisherKey| {
+            self.find_statement(*key).is_none_or(|known| known.kind != EditionKind::Revocation)
+        };
+        let redirects = self.publishers().list_redirects();
+        redirects.iter().rev().map(|redirect| redirect.key).take_while(is_valid).last()
     }
 
     /// Returns the link whose lookup finds the statements of the user's key, if that key has moved

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use vesna_proto::ContentHash;
 
 use super::{SuspendedFile, WithdrawnFiles};
+use crate::library::acceptance::ShareDevices;
 use crate::library::file_stat::FileStat;
 use crate::library::file_table::Slot;
 use crate::library::keyed_hash::KeyedHash;
@@ -38,6 +39,7 @@ impl Transaction<'_> {
             {
                 self.rules.set_withdrawn(root, true);
                 withdrawn_path = Some(self.rules.key.hash_path(root));
+                self.set_file_id_withdrawn(root, true);
             }
             let mut removed_entries = Vec::new();
             for file in self.library.suspend_files(root) {
@@ -55,6 +57,24 @@ impl Transaction<'_> {
         files
     }
 
+    /// Records where the unaccepted file at `path`, which has `hash`, has come from.
+    pub(super) fn record_moves(&mut self, hash: &ContentHash, path: &Path) {
+        for old_path in self.list_deleted_entries(hash, &mut ShareDevices::default()) {
+            self.rules.record_move(Path::new(&old_path), path);
+        }
+    }
+
+    /// Sets whether `--auto` declines the file or the directory that is now at `path`, wherever it
+    /// moves and whatever it then contains.
+    pub(crate) fn set_file_id_withdrawn(&mut self, path: &Path, is_withdrawn: bool) {
+        let Some(file_id) = FileStat::read_exact_id(path) else { return };
+        let key = self.rules.key.hash_file_id(file_id);
+        if is_withdrawn != self.library.table.read().known_paths.contains_key(&key) {
+            let known_path = is_withdrawn.then_some(KnownPath { accepted_content: None });
+            self.known_paths.push((key, known_path));
+        }
+    }
+
     fn withdraw_file(
         &mut self,
         file: &SuspendedFile,
@@ -68,6 +88,9 @@ impl Transaction<'_> {
             if FileStat::read(path).is_some_and(|now| now.state() == stat.state()) {
                 files.read_states.insert(stat.state());
                 files.unchanged_paths.insert(hash, file.path.clone());
+                if file.entry.is_none() {
+                    self.record_moves(&hash, path);
+                }
             }
             if stat.size > 0 && !contents.contains(&(hash, stat.size)) {
                 contents.push((hash, stat.size));

@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+/// The directory of the signed collection.
+pub(super) const COLLECTION: &str = "radio/news";
+
 /// Identifies the bytes of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Content {
@@ -31,6 +34,8 @@ pub(super) struct Decisions {
     corrected: Vec<Content>,
     /// The files that `publish` has given a time, which never comes.
     scheduled: Files,
+    /// The destinations of the renames in the current step, whose files may have been edited since.
+    pub(super) renamed_paths: BTreeSet<PathBuf>,
     /// The files that the signed collection lists.
     pub(super) listed: Files,
 }
@@ -152,6 +157,7 @@ impl Decisions {
         first_number: usize,
     ) -> Vec<PathBuf> {
         let mut undecided_paths = Vec::new();
+        let renamed_paths = std::mem::take(&mut self.renamed_paths);
         for (share, _) in self.shares.clone().into_iter().filter(|&(_, is_auto)| is_auto) {
             for (path, content) in self.select_files(&share, files) {
                 if self.entries.contains_key(&path) || self.known_paths.contains_key(&path) {
@@ -160,6 +166,7 @@ impl Decisions {
                 if content.is_flagged || self.is_skipped(&path, content) {
                     self.known_paths.insert(path, None);
                 } else if content.number < first_number
+                    || renamed_paths.contains(&path)
                     || files.values().filter(|&&own| own == content).count() > 1
                 {
                     undecided_paths.push(path);
@@ -203,6 +210,10 @@ impl Decisions {
         listed.retain(|path, content| {
             !path.starts_with(target) && !self.is_content_withdrawn(*content)
         });
+        // A withdrawal in the collection's directory also takes out the names that are gone.
+        if target.starts_with(COLLECTION) && listed.keys().any(|path| files.contains_key(path)) {
+            listed.retain(|path, _| files.contains_key(path));
+        }
         self.listed = listed;
     }
 

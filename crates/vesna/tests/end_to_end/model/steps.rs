@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::disks::Disks;
-use super::expectation::{Content, Decisions, Files};
+use super::expectation::{COLLECTION, Content, Decisions, Files};
 use super::{replace_by_backup, search_recordings, wait_for_agreement};
 use crate::catalogs::get_text;
 use crate::harness::{TestNode, generate_content, wait_until};
@@ -20,7 +20,6 @@ use crate::privacy::TAGGED_MP3;
 /// The first share is a removable disk, and the second may have `--auto`.
 const SHARES: [&str; 2] = ["radio", "inbox"];
 const SUBDIRECTORIES: [&str; 3] = ["radio/news", "radio/news/1991", "radio/voices"];
-const COLLECTION: &str = "radio/news";
 const NAME_COUNT: usize = 3;
 
 /// Stays in each share, so that the share is never taken for an absent disk.
@@ -190,6 +189,7 @@ impl Sequence {
                     fs::remove_file(&from).unwrap();
                 }
                 self.files.remove(&source);
+                self.decisions.renamed_paths.insert(destination.clone());
                 self.files.insert(destination, content);
             }
             _ => self.create_file(),

@@ -4,6 +4,7 @@ export const PUBLISH = {
   "publish.beingWritten":
     "A recording is being written, or has just been. Open this again 10 seconds after that has ended.",
   "publish.file": "Recording",
+  "publish.choose": "Choose a recording",
   "publish.time": "Time",
   "publish.timeHint":
     "For example 18:00, tomorrow 6pm, or 2027-01-31 18:00 UTC. Without a time, it is published now, or at its turn in your custodian's schedule.",
@@ -47,6 +48,8 @@ export const PUBLISH = {
     "This computer's clock is behind your friends' clocks, so the episode could be public early. Correct the wrong clock, or give “now”.",
   "error.publication_clock_unchecked":
     "A later time needs an online friend, by whose clock this computer's is checked. Repeat when one is online.",
+  "error.publication_key_changed":
+    "“{title}” was signed with another key than this computer has now. Import that key again, or update the collection to give it a new link.",
   "error.publication_not_due":
     "“{path}” is not to be public yet. Wait for its time, or withdraw it.",
   "error.invalid_time": "“{text}” is not a time, such as 18:00 or tomorrow 6pm.",

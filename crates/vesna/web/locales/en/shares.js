@@ -72,9 +72,9 @@ export const SHARES = {
   "shares.mirrorCopies":
     "Your mirror still offers the same content. To delete its copies, run: vesna mirror purge {hashes}",
   "shares.unread":
-    "Files that Vesna could not read in time: {count}. If you copy or move them, or rename their folder, they count as new files.",
+    "Files that Vesna could not read in time: {count}. It goes on, and withdraws their copies as it reads them. Leave them where they are: one that it cannot read counts as new elsewhere.",
   "shares.unsaved":
-    "Sharing has stopped, but Vesna could not save that, so a restart would undo it. Free some space on its disk before you quit.",
+    "Sharing has stopped, but Vesna could not save that in full. Free some space on its disk. If that disk is read-only, a restart would undo it.",
   "shares.removeCopies": "Stop sharing these too",
 
   "picker.path": "Folder",

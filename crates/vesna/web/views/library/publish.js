@@ -52,8 +52,14 @@ export async function openPublishDialog({ path: directory }) {
     /** @type {{ publications: Publication[] }} */
     const { publications } = await sendRequest("GET", "/api/publications");
     const choices = omissions.filter(({ reason }) => PUBLISHABLE_REASONS.includes(reason));
-    const options = choices.map(({ path }) => new Option(getName(path), path));
-    const file = createElement("select", {}, ...options);
+    const options = choices.map(
+      ({ path, reason }) =>
+        new Option(`${getName(path)} (${translate(`omission.${reason}`)})`, path),
+    );
+    // Only the user can tell an episode from a private recording, so no file is chosen beforehand.
+    const placeholder = new Option(translate("publish.choose"), "");
+    const attributes = { required: true, autocomplete: /** @type {const} */ ("off") };
+    const file = createElement("select", attributes, placeholder, ...options);
     const time = createInput({ placeholder: "18:00" });
     const rows = publications.filter(({ path }) => isWithin(path, directory)).map(createRow);
     const isCopying = omissions.some(({ reason }) => reason === "being_written");
@@ -100,7 +106,8 @@ export async function openPublishDialog({ path: directory }) {
       refreshLibrary();
       const isAtRisk = result.is_auto_share && result.release_unix_s * 1000 > Date.now();
       const warning = isAtRisk && createNotice(translate("publish.autoShare"));
-      return dialog.show(...describeReport(result), warning);
+      const name = createElement("p", { className: "row-title" }, getName(result.path));
+      return dialog.show(name, ...describeReport(result), warning);
     }
     const values = result.disclosures.map((/** @type {Disclosure} */ { kind, text }) =>
       createElement(

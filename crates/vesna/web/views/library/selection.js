@@ -33,6 +33,12 @@ const GROUP_RANK_COUNT = WARNING_KINDS.length + 2;
  */
 const excludedPaths = new Set();
 
+/**
+ * The size of each file that was unchecked when a preview last showed it, by its path.
+ * @type {Map<string, number>}
+ */
+const excludedSizes = new Map();
+
 export class Selection {
   root = "";
   /** Those that need the user's attention first. @type {Item[]} */
@@ -55,7 +61,7 @@ export class Selection {
    */
   setItems(items, copyGroups) {
     if (this.items.length === 0) this.#checkOfferedFiles(items);
-    else this.#excludeRenamedFiles(items);
+    this.#excludeRenamedFiles(items);
     this.hasOfferedFiles = items.some(({ file }) => file?.is_offered);
     this.#copyGroups = new Map(
       copyGroups.flatMap((paths, index) => paths.map((path) => [path, index])),
@@ -95,14 +101,17 @@ export class Selection {
 
   /**
    * Unchecks each file that is new in `items` and has the size of an unchecked file that has left
-   * them, since it may be that file under another path.
+   * them or an earlier dialog, since it may be that file under another path.
    * @param {Item[]} items
    */
   #excludeRenamedFiles(items) {
     const oldPaths = new Set(this.items.map(({ path }) => path));
     const newPaths = new Set(items.map(({ path }) => path));
-    const vanished = this.items.filter(({ path }) => !newPaths.has(path) && this.#isExcluded(path));
-    const sizes = new Set(vanished.map(({ file }) => file?.size));
+    const vanished = [...excludedSizes].filter(([path]) => !newPaths.has(path));
+    const sizes = new Set(vanished.map(([, size]) => size));
+    for (const [path] of vanished) {
+      if (path.startsWith(this.root)) excludedSizes.delete(path);
+    }
     for (const { path, file } of items) {
       if (file && !file.is_offered && !oldPaths.has(path) && sizes.has(file.size)) {
         excludedPaths.add(path);
@@ -137,6 +146,10 @@ export class Selection {
   }
 
   #recordExclusions() {
+    for (const { path, file } of this.items) {
+      if (file && this.#isExcluded(path)) excludedSizes.set(path, file.size);
+      else excludedSizes.delete(path);
+    }
     const excluded = [...this.#copyGroups].filter(([path]) => this.#isExcluded(path));
     this.#excludedGroups = new Set(excluded.map(([, index]) => index));
   }

@@ -78,7 +78,9 @@ function createShareRow({ path }) {
       ];
       const warnings = [
         translate("shares.missing"),
-        status.value?.deposit_state && translate("shares.missingStaysDeposited"),
+        share.is_disk_absent &&
+          status.value?.deposit_state &&
+          translate("shares.missingStaysDeposited"),
       ];
       const warning = warnings.filter(Boolean).join(" ");
       setText(facts, is_missing ? warning : parts.filter(Boolean).join(" · "));

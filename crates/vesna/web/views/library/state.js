@@ -25,6 +25,7 @@ import { Resource, downloads, status } from "../../lib/resources.js";
  * @property {Partial<Record<OmissionReason, number>>} omitted
  * @property {boolean} is_indexing
  * @property {boolean} is_missing
+ * @property {boolean} is_disk_absent
  */
 
 /**
