@@ -11,7 +11,10 @@ and filled the remaining one.
 **Fix.** A fingerprint that another record has proved fills no vacancy. That also covers one person under two names. A merge keeps an
 established record, and so the refusal, and a restore ends all vacancies.
 
-**Limits.** A friend that is removed and invited again is new, and fills a vacancy as a fallback entry. By reading, so does one whose
+Nothing is stored of a removed friend, so the removal of one that was verified and is no entry ends all vacancies too. Before, that friend filled
+one when invited again (`refused_entry_that_is_removed_and_invited_again_fills_no_vacancy`).
+
+**Limits.** By reading, a friend fills a vacancy as a fallback entry if its
 second record cannot be saved just after the first was dropped. An entry that this bug has made stays one, since it is stored like a
 first friend that was verified without an answer.
 

@@ -114,6 +114,11 @@ impl Trust {
     }
 
     pub(super) fn retain(&mut self, is_friend: impl Fn(&Fingerprint) -> bool) {
+        // Nothing is stored of a removed friend, so one that was refused as an entry could not be
+        // told from a new one.
+        if self.verified.iter().any(|known| !is_friend(known) && !self.entries.contains(known)) {
+            self.entry_vacancy_count = 0;
+        }
         for list in [&mut self.entries, &mut self.chosen, &mut self.verified, &mut self.duplicated]
         {
             list.retain(&is_friend);

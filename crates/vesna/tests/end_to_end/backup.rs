@@ -192,3 +192,22 @@ fn backup_of_over_128_mib_is_imported() {
     copy.expect_success(&[&["backup", "import", "backup"][..], &PASSPHRASE].concat());
     assert!(copy.read_file("data/config.toml").len() >= comment.len());
 }
+
+#[test]
+fn refused_entry_that_is_removed_and_invited_again_fills_no_vacancy() {
+    let [node, friend] = start_line();
+    let row = find_friend(&node, "next");
+    node.expect_success(&[
+        "friend",
+        "verify",
+        "next",
+        row["safety_number"].as_str().unwrap(),
+        "--no-entry",
+    ]);
+    node.expect_success(&["friend", "remove", "next"]);
+    friend.expect_success(&["friend", "remove", "previous"]);
+    let code = node.expect_success(&["friend", "invite", "next"]);
+    friend.expect_success(&["friend", "accept", "previous", code.trim()]);
+    node.wait_for_friends();
+    assert_eq!(find_friend(&node, "next")["is_entry"], false);
+}
