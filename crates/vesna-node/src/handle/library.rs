@@ -31,7 +31,10 @@ impl Handle {
         path: PathBuf,
         options: ShareOptions,
     ) -> Reply<Subscription<ShareProgress>> {
-        self.start_acceptance(path, options, Library::add_share_with_progress)
+        self.start_acceptance(path, options, |library, path, options, client| {
+            library.apply_former_restrictions(path)?;
+            library.add_share_with_progress(path, options, client)
+        })
     }
 
     /// Like [`Self::add_share`], but only for a `path` that a share takes already.

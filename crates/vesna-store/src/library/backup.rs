@@ -1,11 +1,14 @@
 //! The part of a backup that keeps a restored node from offering or trusting more than before.
 
+mod former_shares;
+
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
+use self::former_shares::build_former_shares;
 use super::Library;
 use super::collections::StatementBackup;
 use super::state::{BACKUP_TABLES, EXCLUSIONS, KEY, PUBLICATIONS, Publication};
@@ -15,7 +18,7 @@ use crate::{Changeset, DataDirectory, Error, Snapshot};
 /// What the user has left out, and the redirects and revocations that the node knows or offers.
 #[derive(Default, Serialize, Deserialize)]
 pub struct LibraryBackup {
-    /// The rows of [`BACKUP_TABLES`].
+    /// The rows of [`BACKUP_TABLES`], and those of [`former_shares`].
     #[serde(default)]
     rows: Snapshot,
     /// What releases before 0.3.0 stored in place of those rows. The caller imports it.
@@ -32,12 +35,14 @@ impl LibraryBackup {
     pub fn read(reader: &StateReader) -> Result<Self, Error> {
         let rows = reader.read_tables(&[PUBLICATIONS.name()])?.load_rows(PUBLICATIONS)?;
         let waiting = rows.into_iter().flat_map(|((), all)| all).filter(|own| !own.is_due);
-        Ok(Self {
+        let mut backup = Self {
             publications: waiting.map(|own| Publication { is_restored: true, ..own }).collect(),
             rows: reader.read_tables(&BACKUP_TABLES)?,
             restrictions: None,
             statements: StatementBackup::read(reader)?,
-        })
+        };
+        backup.add_rows(build_former_shares(&reader.read_tables(&former_shares::TABLE_NAMES)?)?);
+        Ok(backup)
     }
 
     /// Adds the restrictions of `current`, the library that the restore replaces.

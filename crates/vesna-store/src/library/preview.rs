@@ -86,6 +86,7 @@ impl Library {
         path: &Path,
         options: ShareOptions,
     ) -> Result<Preview, Error> {
+        self.apply_former_restrictions(path)?;
         Ok(Preview { library: self.clone(), plan: self.preview_files(path, options)? })
     }
 }

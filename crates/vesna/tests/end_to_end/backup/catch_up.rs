@@ -86,3 +86,34 @@ fn older_copy_of_the_recordings_brings_back_no_corrected_version() {
     let acceptance = copy.query_json(&["share", "add", "radio"]).pop().unwrap();
     assert_eq!(acceptance["accepted_file_count"], 0, "{acceptance}");
 }
+
+#[test]
+fn share_with_another_path_keeps_its_withdrawn_directories_and_hidden_names() {
+    for root in ["radio", "renamed", "disk"] {
+        let mut publisher = TestNode::start();
+        let write_recordings = |node: &TestNode, directory: &str| {
+            for name in ["public", "private/later", "sources/Ivanov/anonymous"] {
+                node.write_file(&format!("{directory}/{name}.mp3"), name.as_bytes());
+            }
+        };
+        publisher.write_file("radio/private/early.mp3", b"early");
+        publisher.expect_success(&["share", "add", "radio", "--exclude", "radio/private"]);
+        write_recordings(&publisher, "radio");
+        publisher.expect_success(&["share", "add", "radio/sources", "--no-directory-names"]);
+        let mut copy = export_to_new_home(&publisher);
+        move_to_copy(&mut publisher, &mut copy);
+
+        let directory = if root == "disk" { "disk/radio" } else { root };
+        write_recordings(&copy, directory);
+        copy.expect_success(&["share", "add", root]);
+        let files = copy.query_json(&["share", "files"]);
+        assert_eq!(files.len(), 2, "{root}: {files:?}");
+        assert!(
+            files.iter().all(|file| !file["directory"].to_string().contains("Ivanov")),
+            "{files:?}"
+        );
+        copy.expect_success(&["share", "add", &format!("{directory}/private")]);
+        copy.expect_success(&["share", "add", root]);
+        assert_eq!(copy.query_json(&["share", "files"]).len(), 3, "{root}");
+    }
+}

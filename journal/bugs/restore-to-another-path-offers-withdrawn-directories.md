@@ -1,0 +1,15 @@
+# A restore to another path offered withdrawn directories
+
+**Found by** an independent test of restores.
+
+**Symptom.** On a new computer with another home directory, `share add` offered the later files of a directory that was withdrawn before the backup, and sent directory names that were hidden.
+
+**Cause.** Both restrictions are keyed hashes of absolute paths.
+
+**Fix.** A backup that has such a restriction also has the paths of the shared directories. Before a new share is previewed or added, each path in it is looked up under those former paths, and restricted alike.
+
+**Limits.** A backup of release 0.3.0 has no such paths. A former share is recognized only as the new share itself, or by its name.
+
+**Cost.** Such a backup, and the restored node, name the former shares. Each new share of that node is walked once more. An unrelated share with a subdirectory of the same name has it withdrawn, until a command names it.
+
+**Test.** `backup::catch_up::share_with_another_path_keeps_its_withdrawn_directories_and_hidden_names`.
