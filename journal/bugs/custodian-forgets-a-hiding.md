@@ -17,4 +17,4 @@ same inputs as one whose publisher has changed nothing and is away, and that one
 **Cost.** Two flushes for each hidden file.
 
 **Tests.** `hidden_file_stays_hidden_after_an_unsaved_update_or_with_an_older_state` in `crates/vesna-deposit/tests/protocol/cases/recovery.rs`;
-`custodian_with_an_older_database_serves_no_file_that_was_hidden_since` in `crates/vesna/tests/end_to_end/deposit_faults.rs`.
+`custodian_with_an_older_database_serves_no_file_that_was_hidden_since` in `crates/vesna/tests/end_to_end/deposit_faults.rs`. The rest has three `known_issue_` tests beside the first.

@@ -259,6 +259,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: no mirror takes")]
+    fn known_issue_some_new_shards_have_no_mirror_before_repair() {
+        let hash = ContentHash([1; 32]);
+        let entry = ShardEntry { hash, size: 10_000, footprint: 2 << 30, is_priority: false };
+        let slots = vec![Some(entry); 650];
+        let catalog = Catalog { planned_bytes: 1300 << 30, slots, index: None };
+        // The quotas are 6.6 times the catalog, as in the reference network.
+        let mut indexes = BTreeSet::new();
+        for index in 0..86u32 {
+            let secret = blake3::hash(&index.to_be_bytes()).into();
+            let placement = Placement::new(&catalog, &secret, 100 << 30, &BTreeSet::new());
+            indexes.extend(placement.shards.iter().map(|&(index, _)| index));
+        }
+        assert_eq!(indexes.len(), 650, "known issue: no mirror takes some of the shards");
+    }
+
+    #[test]
     fn shards_beyond_the_listing_limit_are_counted() {
         let entry = ShardEntry {
             hash: ContentHash([1; 32]),

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use super::delete_content_files;
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::staging;
 use super::wipe_markers::is_disk_unmounted;
@@ -11,6 +10,7 @@ use super::{
     DEPOSIT_DIRECTORY, PASSPHRASE, PUBLISHERS, SUBDIRECTORIES, build_file_path, is_initialized,
     list_files, temporary,
 };
+use super::{MIRROR_DIRECTORY, delete_content_files, list_content_files, remove_empty_directory};
 use crate::atomic_file::overwrite_file;
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -97,8 +97,25 @@ pub(crate) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), 
         results.push(fs::remove_dir_all(&path).add_context("delete", &path));
     }
     for deposit in fs::read_dir(directory.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten() {
-        results.push(delete_content_files(&deposit.path()));
+        results.push(delete_copies(&deposit.path()));
     }
-    results.extend(SUBDIRECTORIES.map(|name| delete_content_files(&directory.join(name))));
+    results.extend(SUBDIRECTORIES.map(|name| match name {
+        MIRROR_DIRECTORY | DEPOSIT_DIRECTORY => delete_copies(&directory.join(name)),
+        _ => delete_content_files(&directory.join(name)),
+    }));
     results.into_iter().collect()
+}
+
+/// Deletes the copies in `subdirectory`, which may be on a disk that has the user's own recordings
+/// under the names of their hashes.
+fn delete_copies(subdirectory: &Path) -> Result<(), Error> {
+    // The name of a copy is a number of 64 bits, with 64 digits.
+    let is_copy = |path: &PathBuf| {
+        path.file_name().and_then(|name| u64::from_str_radix(name.to_str()?, 16).ok()).is_some()
+    };
+    for path in list_content_files(subdirectory).filter(is_copy) {
+        fs::remove_file(&path).add_context("delete", &path)?;
+    }
+    remove_empty_directory(subdirectory);
+    Ok(())
 }

@@ -201,3 +201,19 @@ fn withdrawal_of_a_dropped_episode_reaches_the_earlier_editions_that_a_catalog_l
     publisher.expect_success(&["catalog", "remove", &episode_hash]);
     expect_withheld_catalog(publisher, &hash);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the released catalog")]
+fn known_issue_removal_from_a_catalog_waits_for_a_missing_file() {
+    let [publisher, custodian, listener] = &start_line();
+    let [catalog_link, _, hash] = release_catalog(publisher, custodian);
+    publisher.expect_success(&["catalog", "add", &publisher.share_file("later.mp3", b"later")]);
+    wait_until_complete(publisher);
+    std::fs::remove_file(publisher.resolve_path("radio/later.mp3")).unwrap();
+    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    release_files(publisher, 0);
+    let names = list_names(listener, &[&catalog_link]);
+    assert!(names.contains(&"News".to_owned()));
+    assert_eq!(names, ["News"], "known issue: the released catalog still has the name");
+}

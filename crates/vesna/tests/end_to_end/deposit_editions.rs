@@ -199,6 +199,29 @@ fn episode_after_a_redirect_appears_under_the_stable_link() {
 }
 
 #[test]
+fn episode_that_waits_holds_back_neither_a_redirect_nor_a_withdrawal_after_it() {
+    for is_withdrawn in [false, true] {
+        let [publisher, custodian, listener] = &start_line();
+        let link = release_programme(publisher, custodian);
+        publisher.write_file("radio/Эфир 4.mp3", &[4]);
+        publisher.expect_success(&["publish", "radio/Эфир 4.mp3", "--at", "in 72h"]);
+        redirect_key(publisher);
+        if is_withdrawn {
+            publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+        } else {
+            publisher.expect_success(&["deposit", "release"]);
+        }
+        wait_until(|| {
+            let files = publisher.expect_success(&["deposit", "files"]);
+            files.lines().any(|line| line.contains("released") && line.contains("vesna-redirect"))
+        });
+        wait_until_complete(publisher);
+        let expected_numbers: &[u8] = if is_withdrawn { &[1, 3] } else { &[1, 2, 3] };
+        assert_eq!(list_episodes(listener, &link), expected_numbers);
+    }
+}
+
+#[test]
 fn status_says_when_a_link_behind_the_schedule_starts_to_work() {
     let [publisher, custodian] = &start_line();
     start_deposit(publisher, custodian);

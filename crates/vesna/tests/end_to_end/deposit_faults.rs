@@ -491,6 +491,19 @@ fn custodian_with_an_older_database_serves_no_file_that_was_hidden_since() {
 }
 
 #[test]
+fn backlog_does_not_wait_for_a_share_whose_directory_is_deleted() {
+    let [publisher, custodian] = &start_line();
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.write_file("other/Эфир 2.mp3", b"second");
+    publisher.expect_success(&["share", "add", "other"]);
+    publisher.expect_success(&["deposit", "request", "next"]);
+    wait_until(|| get_status(publisher)["own"]["queued"]["file_count"] == 2);
+    fs::remove_dir_all(publisher.resolve_path("other")).unwrap();
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+}
+
+#[test]
 fn older_copy_of_either_file_of_keys_loses_no_deposit() {
     for (name, was_deleted) in [("state", false), ("state", true), ("deposit-recovery", true)] {
         let [publisher, mut custodian, other] = start_line();

@@ -543,5 +543,6 @@ fn quota_of_zero_deletes_only_the_copies_of_this_mirror() {
     paths.iter().for_each(|path| mirror.write_file(path, b"own"));
     mirror.expect_success(&["mirror", "quota", "0"]);
     assert!(!copy_path.exists());
+    mirror.expect_success(&["wipe", "--yes"]);
     assert!(paths.iter().all(|path| mirror.read_file(path) == b"own"));
 }

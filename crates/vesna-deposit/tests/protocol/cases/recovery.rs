@@ -93,3 +93,46 @@ fn unconfirmed_withdrawal_in_a_backup_deletes_no_copy_that_was_shared_again() {
     assert_eq!(network.depositor().list_missing_hashes(), [hash]);
     assert!(network.has_copy(&hash));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the custodian releases")]
+fn known_issue_offline_custodian_releases_a_withdrawn_file() {
+    let (mut network, [hash]) = Network::with_waiting_files();
+    network.set_connected(CUSTODIAN, false);
+    network.withdraw_file(hash);
+    network.pass_day();
+    assert_eq!(network.count_served_files(), 0, "known issue: the custodian releases the file");
+}
+
+/// Withdraws a released file, and restores the custodian's whole disk from before that.
+fn withdraw_and_restore_custodian(network: &mut Network, hash: ContentHash) {
+    let disk = &network.nodes[CUSTODIAN].disk;
+    let image = (disk.custodian.clone(), disk.copies.clone());
+    network.withdraw_file(hash);
+    network.run_for(5.0);
+    network.assert_served(&[]);
+    let disk = &mut network.nodes[CUSTODIAN].disk;
+    (disk.custodian, disk.copies) = image;
+    network.restart_node(CUSTODIAN);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the old disk serves")]
+fn known_issue_old_disk_of_a_custodian_serves_a_withdrawn_file() {
+    let (mut network, hash) = Network::with_released_backlog();
+    withdraw_and_restore_custodian(&mut network, hash);
+    network.run_for(60.0);
+    assert_eq!(network.count_served_files(), 0, "known issue: the old disk serves the file");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the withdrawal is undone")]
+fn known_issue_old_disks_on_both_sides_undo_a_withdrawal() {
+    let (mut network, hash) = Network::with_released_backlog();
+    let old_state = network.library().depositor.clone();
+    withdraw_and_restore_custodian(&mut network, hash);
+    network.library_mut().depositor = old_state;
+    network.restart_and_connect(DEPOSITOR);
+    network.run_for(60.0);
+    assert_eq!(network.count_served_files(), 0, "known issue: the withdrawal is undone");
+}

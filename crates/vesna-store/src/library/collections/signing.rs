@@ -10,8 +10,8 @@ use super::storage::Ending;
 use crate::collection::Signer;
 use crate::library::Library;
 use crate::{
-    Announcement, Edition, EditionKind, EditionTotals, Error, PublisherError, PublisherKey,
-    StableLink,
+    Announcement, Collection, Edition, EditionKind, EditionTotals, Error, PublisherError,
+    PublisherKey, SigningKey, StableLink,
 };
 
 impl Library {
@@ -129,6 +129,9 @@ impl Library {
                     let mut record =
                         Record { edition, earlier_editions, ..offering.record.clone() };
                     self.inherit_editions(&mut record, Some(offering));
+                    if !record.earlier_editions.is_empty() {
+                        record.earlier_editions.extend(offering.sign_history_again(&signer));
+                    }
                     *offering = Offering::new(record);
                 }
             }
@@ -228,18 +231,48 @@ impl Offering {
 
     /// Returns the newest edition under the key of `signer`, if it is the user's own.
     fn sign_again(&self, Signer { key, serial }: &Signer) -> Option<StoredEdition> {
-        let (old, title) = (self.to_edition()?, &self.record.title);
-        let edition = match (&self.collection, old.announcement.kind) {
-            (Some(listed), _) => {
-                Edition::sign_files(key, *serial, title, &listed.members, Some(listed))
-            }
-            (None, EditionKind::Catalog) => {
-                Edition::sign_catalog(key, *serial, title, old.announcement.totals, old.body())
-            }
-            (None, _) => return None,
-        };
-        Some((&edition.ok()?).into())
+        self.get_own()?;
+        sign_edition_again(
+            &self.record.edition,
+            self.collection.as_ref(),
+            &self.record.title,
+            key,
+            *serial,
+        )
     }
+
+    /// Returns the earlier editions that the key of the newest has signed, under that of `signer`
+    /// and below its serial. A custodian may serve any of them while later ones wait, and the
+    /// redirect must lead to the same files.
+    fn sign_history_again(&self, Signer { key, serial }: &Signer) -> Vec<StoredEdition> {
+        let old_key = self.get_own().map(|own| own.key);
+        let editions = self.record.earlier_editions.iter().zip(self.iter_collections());
+        let first_serial = serial.saturating_sub(self.record.earlier_editions.len() as u64).max(1);
+        let sign_edition = |((old, listed), serial): ((&StoredEdition, Option<&Collection>), _)| {
+            let own = Announcement::from_file(&old.file).filter(|own| Some(own.key) == old_key)?;
+            sign_edition_again(old, listed, listed.map_or(&own.title, |it| &it.title), key, serial)
+        };
+        editions.zip(first_serial..*serial).filter_map(sign_edition).collect()
+    }
+}
+
+/// Returns the collection `listed`, or else the catalog `old`, under `key`.
+fn sign_edition_again(
+    old: &StoredEdition,
+    listed: Option<&Collection>,
+    title: &str,
+    key: &SigningKey,
+    serial: u64,
+) -> Option<StoredEdition> {
+    let old = Edition::new(Announcement::from_file(&old.file)?, &old.content[..]).ok()?;
+    let edition = match (listed, old.announcement.kind) {
+        (Some(listed), _) => Edition::sign_files(key, serial, title, &listed.members, Some(listed)),
+        (None, EditionKind::Catalog) => {
+            Edition::sign_catalog(key, serial, title, old.announcement.totals, old.body())
+        }
+        (None, _) => return None,
+    };
+    Some((&edition.ok()?).into())
 }
 
 /// Offers `statement` instead of any other of its key.
