@@ -15,7 +15,7 @@ use vesna_node::{ContentHash, Download, Link, LinkError, SearchResult, Selection
 use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time, list_edition_notices};
 use super::make_absolute;
-use super::output::{Format, format_count, prompt_text, read_input};
+use super::output::{Format, format_count, prompt_link, read_input};
 use super::search::{collect_results, parse_result_line};
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
@@ -146,7 +146,7 @@ fn convert_result(SearchResult { file, .. }: SearchResult) -> DownloadItem {
 fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {
     if arguments.is_empty() {
         arguments.push(if io::stdin().is_terminal() {
-            prompt_text("Hash or link: ")?
+            prompt_link()?
         } else {
             STDIN_ARGUMENT.to_owned()
         });

@@ -11,7 +11,7 @@ use serde_json::json;
 use vesna_node::{ContentLink, Link, LinkError};
 use vesna_store::{COLLECTION_MAGIC, COLLECTION_SUFFIX};
 
-use super::output::{Format, StdoutClosed, print_notice, prompt_text, read_input, write_stdout};
+use super::output::{Format, StdoutClosed, print_notice, prompt_link, read_input, write_stdout};
 use crate::api::Client;
 use crate::api::types::{DownloadItem, PlaybackStart};
 
@@ -45,7 +45,7 @@ pub(super) fn run_listen(
     );
     let ContentLink { hash, name } = match arguments.link {
         Some(link) => link,
-        None if io::stdin().is_terminal() => parse_link(&prompt_text("Hash or link: ")?)?,
+        None if io::stdin().is_terminal() => parse_link(&prompt_link()?)?,
         None => parse_link(&read_input(MAX_INPUT_LEN)?)?,
     };
     let item = DownloadItem { hash: hash.to_string(), name, ..DownloadItem::default() };

@@ -63,7 +63,13 @@ pub fn run_command_line() -> ExitCode {
     if cfg!(windows) && words.len() == 1 {
         words.push("start".into());
     }
-    let arguments = match Arguments::try_parse_from(words) {
+    let mut result = Arguments::try_parse_from(&words);
+    if result.as_ref().is_ok_and(|arguments| arguments.json) {
+        // The arguments that a prompt would ask for are now required.
+        output::disable_prompts();
+        result = Arguments::try_parse_from(&words);
+    }
+    let arguments = match result {
         Ok(arguments) => arguments,
         Err(error) => return report_usage_error(&error),
     };

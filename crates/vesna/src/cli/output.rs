@@ -5,9 +5,10 @@
 
 use std::fmt::{Display, Write as _};
 use std::io::{self, BufRead, ErrorKind, IsTerminal, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
@@ -72,9 +73,25 @@ pub(super) fn write_stdout(bytes: &[u8]) -> Result<()> {
     }
 }
 
+/// Whether the command line has `--json`. A script may run in a terminal, and answers no question.
+static ARE_PROMPTS_DISABLED: AtomicBool = AtomicBool::new(false);
+
+/// Makes [`can_prompt`] false for the rest of the process.
+pub(super) fn disable_prompts() {
+    ARE_PROMPTS_DISABLED.store(true, Ordering::Relaxed);
+}
+
 /// Returns whether a person can see a question and answer it.
 pub(super) fn can_prompt() -> bool {
-    io::stdin().is_terminal() && io::stderr().is_terminal()
+    !ARE_PROMPTS_DISABLED.load(Ordering::Relaxed)
+        && io::stdin().is_terminal()
+        && io::stderr().is_terminal()
+}
+
+/// Asks for a link that the arguments lack, while stdin is a terminal.
+pub(super) fn prompt_link() -> Result<String> {
+    ensure!(!ARE_PROMPTS_DISABLED.load(Ordering::Relaxed), "give a hash or a link as an argument");
+    Ok(prompt_text("Hash or link: ")?)
 }
 
 /// Returns whether a person, and not a script, also reads the results.

@@ -120,3 +120,23 @@ fn accept_and_collection_create_show_the_pending_files_and_ask() {
         }
     }
 }
+
+#[test]
+fn command_with_json_reads_no_answer() {
+    let [node, _friend] = start_line();
+    node.share_file("first.mp3", b"first");
+    for command in [
+        "collection create radio",
+        "friend verify next",
+        "friend accept Vera",
+        "wipe",
+        "search",
+        "get",
+        "listen",
+        "backup export backup.vesna",
+    ] {
+        let unread_input = run_in_terminal(&node, &format!("--json {command}"), "n\nn\n");
+        assert_eq!(unread_input, "n\nn\n", "{command}");
+    }
+    assert_eq!(node.query_json(&["collection", "list"]).len(), 1);
+}
