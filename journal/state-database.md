@@ -32,7 +32,7 @@ The figures are those of the design review's prototype, with 100,000 rows of 300
   The bundled SQLite matters: after random writes to this schema, 3.40.1 kept bytes of up to 22 deleted or replaced rows in pages that it had rebuilt, and 3.55.0 of none.
 - **Every row is verified at the start.** A flipped bit in a table's name or in a key moves a row out of its range without any error from
   SQLite, and a lost exclusion publishes a file. So the start runs `integrity_check` and opens each seal. This doubles the time to load.
-  `damage_is_an_error_or_changes_no_row` flips a bit in every seventh byte. A file that is truncated to nothing is a valid empty database to
+  What follows a failure is in [damaged rows](damaged-rows.md). A file that is truncated to nothing is a valid empty database to
   SQLite, so the marker `state.required.vesna` turns that into an error too.
 - **One reserve of 256 KiB.** A commit needs new blocks for its journal. After any I/O error it frees the reserve and tries once more, and then
   takes back what is left. A transaction of more than about 50 rows can still fail on a full disk, and says so.

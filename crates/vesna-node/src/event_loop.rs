@@ -71,6 +71,7 @@ pub(crate) struct EventLoop {
     clock: ProtocolClock,
     /// The wall clock at the end of the previous run.
     previous_unix_s: u64,
+    database_damage: Option<crate::DatabaseDamage>,
     maintenance_time: Instant,
     /// The stored uplink rate, and when it was stored.
     saved_uplink: (u64, Instant),

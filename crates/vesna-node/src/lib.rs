@@ -95,3 +95,4 @@ pub use vesna_store::{
     PublicationStatus, PublishOptions, PublisherKey, Share, ShareOptions, ShareRemoval,
     StreamBlock, Visibility,
 };
+pub use vesna_store::{DamageEffect, DatabaseDamage};

@@ -73,6 +73,9 @@ pub struct Status {
     /// Whether the computer's clock is hours away from the friends', or has gone back.
     #[serde(default)]
     pub is_clock_wrong: bool,
+    /// What the damage of the state database has cost, until the user deletes the damaged file.
+    #[serde(default)]
+    pub database_damage: Option<crate::DatabaseDamage>,
     /// The latest circuit breaks of the last 10 minutes, at either end, oldest first.
     pub recent_breaks: Vec<CircuitBreak>,
     /// The protocol's aggregate counters, for diagnosis. Their names are not stable.

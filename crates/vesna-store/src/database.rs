@@ -5,8 +5,10 @@
 //! since a write-ahead log would keep them. See `journal/state-database.md`.
 
 mod changeset;
+mod pages;
 mod reserve;
 mod row;
+mod salvage;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -16,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::changeset::{Changeset, Table};
 use self::row::Row;
+pub(crate) use self::salvage::Loss;
 pub use self::snapshot::{SealedSnapshot, Snapshot};
 use crate::directory::STATE;
 use crate::directory::database_file::SealedTable;

@@ -7,6 +7,7 @@ mod closer;
 pub(crate) mod database_file;
 mod detached_files;
 mod document;
+mod document_copies;
 mod key_file;
 mod lock;
 mod old_files;
@@ -34,6 +35,7 @@ use self::database_file::DatabaseFile;
 pub use self::detached_files::{DetachedFiles, SealedFiles};
 pub(crate) use self::document::build_label;
 pub use self::document::{DetachedDocument, DocumentFormat, Migration};
+pub(crate) use self::document_copies::COPIED_DOCUMENTS;
 pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
 pub use self::old_files::has_old_file;
@@ -58,6 +60,9 @@ use crate::{Error, platform};
 
 /// The name of the database in the data directory.
 pub(crate) const STATE: &str = "state";
+
+/// The name of the last database that was damaged. The node warns until the user deletes it.
+pub(crate) const DAMAGED_STATE: &str = "state.damaged";
 
 /// The name of the document with the node's identity.
 pub const IDENTITY: &str = "identity";
@@ -171,7 +176,8 @@ impl DataDirectory {
         end_creation(path);
         staging::resolve_interrupted(path)?;
         let directory = Self::new(path, read_cipher()?, lock_file)?;
-        directory.verify_database()?;
+        directory.repair_database()?;
+        directory.repair_documents();
         if wipe_markers::has_lost_state(path) {
             directory.mark_unrecorded_downloads()?;
         }
@@ -206,7 +212,8 @@ impl DataDirectory {
             write_body(file)
         };
         let path = self.get_file_path(name);
-        self.replace_with(name, is_durable, write_content).add_context("write", &path)
+        self.replace_with(name, is_durable, write_content).add_context("write", &path)?;
+        self.update_document_copy(name, is_durable)
     }
 
     /// Atomically replaces the file `name` with what `write_content` writes. Once a wipe has

@@ -9,8 +9,8 @@ use crate::cipher::Cipher;
 use crate::content_file::PLAINTEXT_EXTENSION;
 use crate::directory::staging::{CONTENT_DIRECTORIES, STAGED, STAGING, resolve_interrupted};
 use crate::directory::{
-    DataDirectory, IRREPLACEABLE, STATE, TREE_DIRECTORY, build_label, has_passphrase,
-    list_content_files, list_files, parse_file_stem, read_file,
+    COPIED_DOCUMENTS, DAMAGED_STATE, DataDirectory, IRREPLACEABLE, STATE, TREE_DIRECTORY,
+    build_label, has_passphrase, list_content_files, list_files, parse_file_stem, read_file,
 };
 use crate::error::{IoResultExt, is_damage};
 use crate::file_format::{Format, HEADER_LEN};
@@ -26,6 +26,8 @@ pub fn add_passphrase(path: &Path, passphrase: &str) -> Result<(), Error> {
     let source = DataDirectory::open(path, None)?;
     // The copy has no marker for a file that is lost, so its loss would go unnoticed.
     IRREPLACEABLE.iter().try_for_each(|name| read_file(path, name).map(drop))?;
+    // A key with one damaged bit can be found again, unless its plaintext is overwritten.
+    source.load_redundant::<serde_json::Value>(crate::mirror::KEY_DOCUMENTS)?;
     let result = stage_copy(&source, passphrase);
     // Windows cannot replace a file that SQLite has open.
     source.lock_database().close();
@@ -38,6 +40,11 @@ pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(),
         copy_record_file(&path, &target)?;
     }
     source.copy_database(&target)?;
+    if source.get_file_path(DAMAGED_STATE).exists() {
+        // Its plaintext is destroyed, but the user may not have seen its warning.
+        let result = target.replace_with(DAMAGED_STATE, true, |_| Ok(()));
+        result.add_context("write in", target.path())?;
+    }
     WipeMarkers::read(source.path()).save(&target)?;
     crate::collection::keep_signing_directory(source, &target)?;
     if let Some(keys) = source.load_keys()? {
@@ -57,7 +64,8 @@ pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(),
         .add_context("rename", &staging_path)
 }
 
-/// Seals a document or the index again. Markers and leftovers of interrupted writes are dropped.
+/// Seals a document or the index again. Markers, copies and leftovers of interrupted writes are
+/// dropped. Of a damaged document that the node can do without, only the header stays.
 fn copy_record_file(path: &Path, target: &DataDirectory) -> Result<(), Error> {
     let name = path.file_stem().unwrap_or_default().to_string_lossy();
     if name.contains('.') || name == STATE {
@@ -65,12 +73,17 @@ fn copy_record_file(path: &Path, target: &DataDirectory) -> Result<(), Error> {
     }
     let content = zeroize::Zeroizing::new(fs::read(path).add_context("read", path)?);
     let damaged = || Error::Damaged { path: path.to_owned() };
+    let is_required = IRREPLACEABLE.iter().chain(&COPIED_DOCUMENTS).any(|&known| known == name);
     let sealed = if Format::INDEX.split_header(&content, path).is_ok() {
         seal_batches(&name, &content[HEADER_LEN..], target.cipher())
     } else if let Ok((version, body)) = Format::ANY_DOCUMENT.split_header(&content, path) {
         let label = build_label(&name, version);
-        target.cipher().seal(&label, &Cipher::PLAINTEXT.open(&label, body).ok_or_else(damaged)?)
-    } else if IRREPLACEABLE.contains(&&*name) {
+        match Cipher::PLAINTEXT.open(&label, body) {
+            Some(json) => target.cipher().seal(&label, &json),
+            None if is_required => return Err(damaged()),
+            None => Ok(Vec::new()),
+        }
+    } else if is_required {
         return Err(damaged());
     } else {
         return Ok(());

@@ -12,6 +12,7 @@ mod collection;
 mod content_file;
 mod copy_store;
 mod database;
+mod database_damage;
 mod deposit;
 mod directory;
 mod download;
@@ -52,6 +53,7 @@ pub use collection::{
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
+pub use database_damage::{DamageEffect, DatabaseDamage};
 pub use deposit::{
     DepositBackup, DepositStore, Location as DepositLocation, get_deposit_path,
     tables as deposit_tables,

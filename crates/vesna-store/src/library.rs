@@ -32,6 +32,7 @@ mod hidden_names;
 mod keyed_hash;
 mod listing;
 mod log;
+pub(crate) mod lost_rows;
 mod markers;
 mod moves;
 mod names;

@@ -45,7 +45,7 @@ pub const MIRROR_PENDING_HIDES: Table<ContentHash, ()> = Table::new("mirror-pend
 pub const MIRROR_PURGES: &str = "mirror-purges";
 
 /// The documents with the key of the copies, some of which may be the only ones.
-const KEY_DOCUMENTS: [&str; 2] = [MIRROR_KEY, "mirror-key-copy"];
+pub(crate) const KEY_DOCUMENTS: [&str; 2] = [MIRROR_KEY, "mirror-key-copy"];
 
 /// The free space, in bytes, below which a mirror starts no copy of a file.
 const RESERVED_SPACE: u64 = 1 << 30;

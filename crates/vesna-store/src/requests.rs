@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use vesna_downloads::{ListedFile, Listing, Playback, RequestChanges, RequestRow, StoredRequests};
+use vesna_downloads::{
+    ListedFile, Listing, Playback, RequestChanges, RequestRow, RowContent, StoredRequests,
+};
 use vesna_proto::ContentHash;
 
 use crate::download::{DOWNLOADS, REQUEST_COMPLETIONS};
@@ -23,6 +25,30 @@ pub(crate) fn clear_tables(changes: &mut Changeset) {
     changes.clear(REQUESTS);
     changes.clear(LISTINGS);
     changes.clear(PLAYBACKS);
+}
+
+/// Adds to `changes` what keeps the other requests, and every partial download, whole after the loss
+/// of any rows of these tables.
+pub(crate) fn adapt_to_lost_rows(
+    directory: &DataDirectory,
+    changes: &mut Changeset,
+) -> Result<(), Error> {
+    let stored = directory.load_requests()?;
+    let mut last_id = stored.last_id.max(stored.completions.keys().copied().max().unwrap_or(0));
+    for (id, row) in &stored.rows {
+        last_id = last_id.max(*id);
+        if let (RowContent::Collection(saved), Some(listing)) =
+            (&row.content, stored.listings.get(id))
+        {
+            last_id = last_id.max(saved.first_member_id + listing.files.len() as u64 - 1);
+        }
+    }
+    changes.put(LAST_ID, &(), &last_id);
+    for id in stored.listings.keys().filter(|id| !stored.rows.contains_key(id)) {
+        changes.delete(LISTINGS, id);
+    }
+    changes.put(LOST_REQUESTS, &(), &());
+    Ok(())
 }
 
 /// The requests that are encoded and sealed together.

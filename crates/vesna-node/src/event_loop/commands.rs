@@ -177,6 +177,7 @@ impl EventLoop {
                 context.protocol.get_network_time(context.time),
                 self.previous_unix_s,
             ),
+            database_damage: self.database_damage.clone(),
             recent_breaks: self.recent_breaks.list_breaks(),
             counters,
         }

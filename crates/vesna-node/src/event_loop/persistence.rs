@@ -61,6 +61,7 @@ impl EventLoop {
         // Without its records, no device has access.
         let devices = directory.load(Document::Devices.get_format()).ok().flatten();
         let usage = directory.get_row(USAGE, &())?.unwrap_or_default();
+        let database_damage = directory.load_database_damage()?;
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
 
@@ -104,6 +105,7 @@ impl EventLoop {
             devices: devices.unwrap_or_default(),
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
+            database_damage,
             previous_unix_s: usage.updated_at_unix_s,
             quota: Quota::new(now, usage),
             route_keys: RouteKeys::default(),

@@ -5,6 +5,7 @@ use std::path::Path;
 use proptest::prelude::*;
 
 use super::*;
+use crate::directory::DAMAGED_STATE;
 use crate::directory::database_file::JOURNAL_FILE;
 use crate::{IDENTITY, add_passphrase, destroy_keys, wipe};
 
@@ -193,26 +194,154 @@ fn added_passphrase_hides_and_keeps_every_row() {
     assert_eq!(directory.get_row(NAMES, &7).unwrap().as_ref(), expected.get(&7));
 }
 
-#[test]
-fn damage_is_an_error_or_changes_no_row() {
+/// Tables whose loss changes no other row, with long rows in the second.
+const DAMAGED_TABLES: [Table<u32, String>; 3] =
+    [Table::new("accepted_values"), Table::new("editions"), Table::new("usage")];
+
+/// The offset of the version's byte in SQLite's header. A greater one is a newer release's.
+const VERSION_OFFSET: usize = 63;
+
+/// Opens a database of `row_count` short rows after each damage that `list_damages` makes of it, and
+/// returns the most rows that one has cost.
+fn count_lost_rows(
+    passphrase: Option<&str>,
+    row_count: u32,
+    list_damages: impl FnOnce(&[u8]) -> Vec<Vec<u8>>,
+) -> usize {
     let root = tempfile::tempdir().unwrap();
-    let expected = load_sorted(&create_directory(root.path(), None, 100), NAMES);
+    let directory = create_directory(root.path(), passphrase, 0);
+    let mut changes = Changeset::default();
+    for key in 0..row_count {
+        changes.put(DAMAGED_TABLES[key as usize % 2 * 2], &key, &format!("interview {key:04}"));
+    }
+    changes.put(DAMAGED_TABLES[1], &0, &"short parts".repeat(200));
+    changes.put(DAMAGED_TABLES[1], &1, &"long parts".repeat(1700));
+    directory.commit(changes).unwrap();
+    let expected = DAMAGED_TABLES.map(|table| load_sorted(&directory, table));
+    let [path, damaged_path] = [STATE, DAMAGED_STATE].map(|name| directory.get_file_path(name));
+    let mut max_lost_count = 0;
+    for (index, content) in list_damages(&fs::read(&path).unwrap()).into_iter().enumerate() {
+        directory.lock_database().close();
+        fs::write(&path, &content).unwrap();
+        let _ = fs::remove_file(&damaged_path);
+        directory.repair_database().unwrap_or_else(|error| panic!("index={index}: {error}"));
+        let damage = directory.load_database_damage().unwrap();
+        assert!(fs::read(damage.as_ref().map_or(&path, |_| &damaged_path)).unwrap() == content);
+        let reported_tables = damage.map(|damage| damage.tables).unwrap_or_default();
+        let mut lost_count = 0;
+        for (table, expected) in DAMAGED_TABLES.into_iter().zip(&expected) {
+            let rows = load_sorted(&directory, table);
+            assert!(rows.iter().all(|(key, value)| expected[key] == *value), "index={index}");
+            assert!(rows == *expected || reported_tables.contains(table.name()), "index={index}");
+            lost_count += expected.len() - rows.len();
+        }
+        max_lost_count = max_lost_count.max(lost_count);
+        let mut changes = Changeset::default();
+        changes.put(TITLES, &1, &"title".to_owned());
+        directory.commit(changes).unwrap_or_else(|error| panic!("index={index}: {error}"));
+    }
+    max_lost_count
+}
+
+fn flip_bit(intact: &[u8], offset: usize, bit: usize) -> Vec<u8> {
+    let mut content = intact.to_vec();
+    content[offset] ^= 1 << bit;
+    content
+}
+
+#[test]
+fn flipped_bit_costs_at_most_its_row_and_is_reported() {
+    let lost_count = count_lost_rows(None, 100, |intact| {
+        // The first 12 bytes of a page are its header.
+        let offsets = (0..intact.len()).step_by(7).filter(|&offset| offset % 4096 >= 12);
+        // A run of one byte or word is free space, or the inside of a long row.
+        let is_in_run = |offset: usize| {
+            let earlier = offset.checked_sub(110).map(|start| &intact[start..start + 7]);
+            earlier.is_some() && earlier == intact.get(offset..offset + 7)
+        };
+        let offsets = offsets.filter(|&offset| offset != VERSION_OFFSET && !is_in_run(offset));
+        offsets.map(|offset| flip_bit(intact, offset, offset % 8)).collect()
+    });
+    assert_eq!(lost_count, 1);
+}
+
+#[test]
+fn flipped_bit_in_a_header_hides_no_loss() {
+    count_lost_rows(None, 100, |intact| {
+        let is_in_header = |offset: &usize| *offset < 112 || offset % 4096 < 14;
+        let offsets = (0..intact.len()).filter(is_in_header).filter(|&it| it != VERSION_OFFSET);
+        let bits = offsets.flat_map(|offset| [0, 1, 3, 7].map(|bit| (offset, bit)));
+        bits.map(|(offset, bit)| flip_bit(intact, offset, bit)).collect()
+    });
+}
+
+#[test]
+fn overwritten_page_costs_at_most_its_rows() {
+    for passphrase in [None, PASSPHRASE] {
+        let lost_count = count_lost_rows(passphrase, 3000, |intact| {
+            let starts = (0..intact.len()).step_by(4096);
+            let damages = starts.flat_map(|start| {
+                let other_start = (start + 2 * 4096) % intact.len();
+                [&[0; 4096], &intact[other_start..][..4096]]
+                    .map(|page| [&intact[..start], page, &intact[start + 4096..]].concat())
+            });
+            damages.collect()
+        });
+        assert!((1..70).contains(&lost_count), "{lost_count}");
+    }
+}
+
+#[test]
+fn truncated_file_keeps_the_rows_of_its_pages() {
+    count_lost_rows(None, 300, |intact| {
+        (4 * 4096..intact.len()).step_by(2048).map(|len| intact[..len].to_vec()).collect()
+    });
+}
+
+#[test]
+fn file_without_an_intact_row_is_an_error_and_stays() {
+    let root = tempfile::tempdir().unwrap();
+    drop(create_directory(root.path(), None, 100));
     let path = root.path().join("state.vesna");
     let intact = fs::read(&path).unwrap();
-    let flipped = (0..intact.len()).step_by(7).map(|offset| {
-        let mut content = intact.clone();
-        content[offset] ^= 1 << (offset % 8);
-        content
-    });
-    let truncated = (0..intact.len()).step_by(2048).map(|len| intact[..len].to_vec());
-    for content in flipped.chain(truncated) {
+    for content in [&[], &intact[..2048], &intact[..4096], &vec![0; intact.len()]] {
         fs::write(&path, content).unwrap();
-        if let Ok(directory) = DataDirectory::open(root.path(), None) {
-            assert_eq!(load_sorted(&directory, NAMES), expected);
-        }
+        assert!(matches!(DataDirectory::open(root.path(), None), Err(Error::Damaged { .. })));
+        assert!(fs::read(&path).unwrap() == content);
     }
     fs::remove_file(&path).unwrap();
     assert!(matches!(DataDirectory::open(root.path(), None), Err(Error::Missing { .. })));
+}
+
+#[test]
+fn interrupted_repair_is_finished_and_its_report_survives_a_passphrase() {
+    let root = tempfile::tempdir().unwrap();
+    let expected = load_sorted(&create_directory(root.path(), None, 100), NAMES);
+    let [path, rebuilt_path, damaged_path] =
+        ["state", "state.new", DAMAGED_STATE].map(|name| root.path().join(format!("{name}.vesna")));
+    let damaged = flip_bit(&fs::read(&path).unwrap(), 0, 0);
+    fs::write(&path, &damaged).unwrap();
+    let check_directory = |passphrase| {
+        let directory = DataDirectory::open(root.path(), passphrase).unwrap();
+        assert_eq!(load_sorted(&directory, NAMES), expected);
+        let damage = directory.load_database_damage().unwrap().unwrap();
+        assert_eq!(damage.effect, crate::DamageEffect::NothingLost);
+    };
+    check_directory(None);
+    for is_damaged_file_renamed in [false, true] {
+        fs::rename(&path, &rebuilt_path).unwrap();
+        if !is_damaged_file_renamed {
+            fs::rename(&damaged_path, &path).unwrap();
+        }
+        check_directory(None);
+        assert!(fs::read(&damaged_path).unwrap() == damaged);
+    }
+    add_passphrase(root.path(), "passphrase").unwrap();
+    assert!(!contains_text(root.path(), "interview"));
+    check_directory(PASSPHRASE);
+    fs::write(&damaged_path, damaged).unwrap();
+    wipe(root.path()).unwrap();
+    assert_eq!(fs::read_dir(root.path()).unwrap().count(), 0);
 }
 
 #[test]

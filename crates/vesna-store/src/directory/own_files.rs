@@ -5,7 +5,8 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::database_file::JOURNAL_FILE;
-use super::{EXTENSION, IRREPLACEABLE};
+use super::document_copies::COPY_SUFFIX;
+use super::{DAMAGED_STATE, EXTENSION, IRREPLACEABLE};
 use crate::Error;
 use crate::error::IoResultExt;
 use crate::file_format::{Format, HEADER_LEN};
@@ -13,6 +14,7 @@ use crate::file_format::{Format, HEADER_LEN};
 /// The names that the node uses besides [`IRREPLACEABLE`]. They identify a file whose header is
 /// damaged.
 const FILE_NAMES: &[&str] = &[
+    DAMAGED_STATE,
     "accounts-reserve",
     "catalogs",
     "collections",
@@ -23,6 +25,7 @@ const FILE_NAMES: &[&str] = &[
     "deposit-recovery",
     "deposit-retractions",
     "deposit-substitutes",
+    "devices",
     "editions",
     "index",
     "keys",
@@ -62,6 +65,7 @@ fn is_own_file(path: &Path) -> bool {
     }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let name = stem.strip_suffix(".new").unwrap_or(&stem);
+    let name = name.strip_suffix(COPY_SUFFIX).unwrap_or(name);
     // A marker is empty, and a wipe first fills each file with zeros.
     (read_result.is_ok() && header.iter().all(|&byte| byte == 0))
         || IRREPLACEABLE.iter().chain(FILE_NAMES).any(|&known| known == name)

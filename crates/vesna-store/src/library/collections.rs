@@ -12,6 +12,7 @@ mod deposit;
 mod export;
 mod fetched;
 mod following;
+pub(super) mod lost_shares;
 mod members;
 mod offering;
 mod programme;

@@ -143,6 +143,9 @@ fn lost_or_damaged_irreplaceable_file_is_named() {
         let file_path = root.path().canonicalize().unwrap().join(format!("{name}.vesna"));
         let content = fs::read(&file_path).unwrap();
         damage_file(&file_path, flip_middle_byte);
+        if [IDENTITY, FRIENDS].contains(&name) {
+            damage_file(&file_path.with_extension("copy.vesna"), flip_middle_byte);
+        }
         assert!(matches!(load_all(), Err(Error::Damaged { path }) if path == file_path), "{name}");
         fs::remove_file(&file_path).unwrap();
         assert!(matches!(load_all(), Err(Error::Missing { path, .. }) if path == file_path));
@@ -150,6 +153,64 @@ fn lost_or_damaged_irreplaceable_file_is_named() {
         fs::write(&file_path, content).unwrap();
     }
     load_all().unwrap();
+}
+
+#[test]
+fn damaged_document_gets_its_last_confirmed_content_from_its_copy() {
+    let root = tempfile::tempdir().unwrap();
+    let names = [IDENTITY, FRIENDS, "publishers", "mirror-catalog", "catalogs"];
+    let directory = DataDirectory::create(root.path(), None).unwrap();
+    for value in [1, 2] {
+        names.iter().for_each(|name| directory.save(*name, &value).unwrap());
+    }
+    drop(directory);
+    for name in names {
+        for file_name in [format!("{name}.copy.vesna"), format!("{name}.vesna")] {
+            let path = root.path().join(file_name);
+            let intact = fs::read(&path).unwrap();
+            for offset in 0..intact.len() {
+                damage_file(&path, |content| content[offset] ^= 2);
+                let directory = DataDirectory::open(root.path(), None).unwrap();
+                assert_eq!(directory.load(name).unwrap(), Some(2));
+                assert_eq!(fs::read(&path).unwrap(), intact);
+            }
+        }
+    }
+
+    // A copy that cannot be written fails no change, and does not bring back the earlier content.
+    let directory = DataDirectory::open(root.path(), None).unwrap();
+    fs::create_dir(root.path().join("friends.copy.new.vesna")).unwrap();
+    directory.save(FRIENDS, &3).unwrap();
+    drop(directory);
+    damage_file(&root.path().join("friends.vesna"), flip_middle_byte);
+    let directory = DataDirectory::open(root.path(), None).unwrap();
+    assert!(matches!(directory.load::<u32>(FRIENDS), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn damaged_replaceable_document_does_not_prevent_a_passphrase() {
+    let root = tempfile::tempdir().unwrap();
+    let names = ["devices", "serial-marker", "uplink", "mirror-state", "mirror-key"];
+    let directory = DataDirectory::create(root.path(), None).unwrap();
+    for name in names.into_iter().chain([IDENTITY, "mirror-key-copy"]) {
+        directory.save(name, "a secret in plain text").unwrap();
+    }
+    drop(directory);
+    let get_path = |name| root.path().join(format!("{name}.vesna"));
+    let damage_document = |name| damage_file(&get_path(name), |content| content[8] ^= 1);
+    names.into_iter().for_each(damage_document);
+    // Without either key, the plaintext is all that is left of it.
+    damage_document("mirror-key-copy");
+    assert!(matches!(add_passphrase(root.path(), "passphrase"), Err(Error::Damaged { .. })));
+    damage_document("mirror-key-copy");
+
+    add_passphrase(root.path(), "passphrase").unwrap();
+    for path in list_files(root.path()) {
+        assert!(!String::from_utf8_lossy(&fs::read(&path).unwrap()).contains("secret"), "{path:?}");
+    }
+    let directory = DataDirectory::open(root.path(), Some("passphrase")).unwrap();
+    assert_eq!(directory.load_replaceable::<String>("devices").unwrap(), None);
+    assert!(directory.load::<String>("mirror-key").unwrap().is_some());
 }
 
 #[test]

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanDuration;
-use vesna_node::{CircuitBreak, ConnectionProblem, ListenState, PortMapping, QuotaState, Role};
+use vesna_node::{
+    CircuitBreak, ConnectionProblem, DamageEffect, DatabaseDamage, ListenState, PortMapping,
+    QuotaState, Role,
+};
 
 use super::entry::{PARTITION_WARNING, describe_entries};
 use super::outdated_entries::find_warning;
@@ -66,6 +69,7 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         let names = status.friends.filtered_friends.join(", ");
         rows.push(("Warning", format!("{names}: {}", ConnectionProblem::Filtered)));
     }
+    rows.extend(status.database_damage.as_ref().map(|damage| ("Warning", describe_damage(damage))));
     if status.is_clock_wrong {
         let text =
             "this computer's clock differs from your friends', or has gone back; check the date";
@@ -91,6 +95,25 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     let breaks = status.recent_breaks.iter().rev().take(MAX_BREAK_COUNT);
     rows.extend(breaks.map(|circuit_break| ("Circuit broken", describe_break(circuit_break))));
     rows.iter().try_for_each(|(label, value)| print_line(format_args!("{label:15} {value}")))
+}
+
+fn describe_damage(damage: &DatabaseDamage) -> String {
+    let check = "check your shares, collections, followed links and downloads";
+    let effect = match damage.effect {
+        DamageEffect::NothingLost => "nothing is lost".to_owned(),
+        DamageEffect::RowsLost => format!("some records may be lost; {check}"),
+        DamageEffect::AutoEnded => format!("some records may be lost, so --auto is off; {check}"),
+        DamageEffect::LibraryPending => format!(
+            "a withdrawal or a release time may be lost, so every shared file is pending and \
+             --auto is off; repeat your withdrawals and `publish --at` before `vesna share \
+             accept`, and {check}"
+        ),
+    };
+    format!(
+        "the state database was damaged, and is repaired: {effect}. Check the disk. To end this \
+         warning, delete {} and restart the node",
+        damage.path
+    )
 }
 
 fn describe_quota(state: QuotaState) -> &'static str {

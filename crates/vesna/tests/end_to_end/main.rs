@@ -16,6 +16,7 @@ mod collection_lifecycle;
 mod commands;
 mod concurrent_gets;
 mod connections;
+mod damaged_state;
 mod deletion;
 #[cfg(target_os = "linux")]
 mod deletion_model;

@@ -103,6 +103,7 @@
  * @property {boolean} needs_fast_friends
  * @property {string[]} duplicated_friends
  * @property {number} held_friend_count
+ * @property {?{path: string, effect: "nothing_lost" | "rows_lost" | "auto_ended" | "library_pending"}} database_damage
  * @property {boolean} is_key_save_failing
  * @property {boolean} has_unsaved_withdrawal
  * @property {boolean} has_unsaved_publishing_key

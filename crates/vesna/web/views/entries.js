@@ -114,6 +114,15 @@ export function createAlerts() {
 function listAlerts(current) {
   /** @type {[string, string, MessageKey][]} */
   const alerts = [];
+  if (current.database_damage) {
+    const { effect, path } = current.database_damage;
+    const parts = [
+      translate("alert.damage"),
+      translate(`alert.damage.${effect}`),
+      translate("alert.damage.end", { path: sanitizeText(path) }),
+    ];
+    alerts.push([parts.join(" "), "#library", "nav.library"]);
+  }
   for (const name of current.duplicated_friends.map(sanitizeText)) {
     alerts.push([translate("alert.duplicated", { name }), "#friends", "alert.review"]);
   }

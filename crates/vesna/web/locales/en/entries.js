@@ -45,6 +45,15 @@ export const ENTRIES = {
   "error.not_an_entry": "“{name}” is not an entry.",
   "alert.clock":
     "This computer’s clock differs from your friends’ clocks, or has gone back. Check its date and time.",
+  "alert.damage": "Vesna’s database was damaged, and is repaired. Check this computer’s disk.",
+  "alert.damage.nothing_lost": "Nothing is lost.",
+  "alert.damage.rows_lost":
+    "Some of your choices may be lost, so check what you share, follow and download.",
+  "alert.damage.auto_ended":
+    "Some of your choices may be lost, so new recordings are no longer shared automatically. Check what you share, follow and download.",
+  "alert.damage.library_pending":
+    "Vesna may have forgotten a file that you withdrew or scheduled, so every file waits until you accept it again. Leave such files out, and check what you follow and download.",
+  "alert.damage.end": "To end this warning, delete {path} and restart Vesna.",
   "alert.keySave":
     "Vesna cannot write to its data folder, so old keys stay on the disk. Check whether the disk is full or read-only.",
 };
