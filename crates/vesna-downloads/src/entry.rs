@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use vesna_proto::{ContentHash, StallReason, Tags};
 
+use crate::Selection;
 use crate::collection::Collection;
 use crate::{
     DownloadFailure, DownloadState, FileRecord, Label, Membership, Pending, Presence, Request,
@@ -29,6 +30,8 @@ pub(crate) struct DownloadEntry {
     pub(crate) has_new_file: bool,
     /// Whether the source has given `label` since the request was last known to be stored.
     pub(crate) has_unstored_label: bool,
+    /// Whether this member runs only because an import has selected it.
+    pub(crate) is_import_member: bool,
     pub(crate) removal: Option<RemovalStage>,
 }
 
@@ -87,6 +90,7 @@ impl DownloadEntry {
             activity: Activity::default(),
             has_new_file: false,
             has_unstored_label: false,
+            is_import_member: false,
             removal: None,
         }
     }
@@ -143,6 +147,13 @@ impl DownloadEntry {
             )
     }
 
+    /// Returns whether only an import has asked for the content, so that the network must not be.
+    pub(crate) fn is_import_only(&self) -> bool {
+        let selections = self.get_waiting_request().map_or(&[][..], |own| &own.selections);
+        self.is_import_member
+            || (!selections.is_empty() && selections.iter().all(Selection::is_import))
+    }
+
     /// Returns whether the entry needs a transfer now.
     pub(crate) fn is_active(&self) -> bool {
         self.state == DownloadState::Running && !self.activity.is_deferred && self.needs_content()
@@ -152,6 +163,7 @@ impl DownloadEntry {
     pub(crate) fn set_state(&mut self, state: DownloadState) {
         self.state = state;
         self.failure = None;
+        self.is_import_member = false;
         self.activity = match (state, &self.role) {
             (DownloadState::Running, Role::Member { .. }) => Activity::DEFERRED,
             _ => Activity::default(),
@@ -163,7 +175,9 @@ impl DownloadEntry {
             return None;
         }
         let failure = self.failure.clone();
-        Some(Pending { state: self.state, verified_bytes: self.verified_bytes, failure })
+        // An import ends with the node.
+        let state = if self.is_import_member { DownloadState::Paused } else { self.state };
+        Some(Pending { state, verified_bytes: self.verified_bytes, failure })
     }
 
     pub(crate) fn set_pending(&mut self, pending: Pending) {

@@ -1,6 +1,7 @@
 //! The state machine, and the commands that start, pause and resume requests.
 
 mod collection;
+mod imports;
 mod location;
 mod members;
 mod playback;
@@ -387,6 +388,10 @@ impl Downloads {
         }
         let hash = entry.hash;
         match (entry.state, entry.activity.stall) {
+            _ if entry.is_import_member => {
+                self.entries.update(id, |entry| entry.is_import_member = false);
+                self.mark_unstored(id, Duration::ZERO);
+            }
             (DownloadState::Running, Some(StallReason::NotFound)) => {
                 self.stop_receiving(hash);
                 self.change_state(now, id, DownloadState::Running);

@@ -236,13 +236,14 @@ pub(crate) struct EarlierEdition<'a> {
 impl Choices {
     /// Returns the choices for `listing` before `selections` name any file. A file keeps the choice
     /// of its predecessor. A new file is selected, or declined if all `selections` are paths or
-    /// it was declined before an edition dropped it. Without `selections`, which is a prefetch, no
-    /// work is added.
+    /// it was declined before an edition dropped it. A prefetch, which has no `selections`, and an
+    /// import add no work.
     pub(crate) fn for_edition(
         listing: &Listing,
         earlier: Option<&EarlierEdition>,
         selections: &[Selection],
     ) -> Self {
+        let selections = Vec::from_iter(selections.iter().filter(|own| !own.is_import()));
         let selects_new_files =
             selections.iter().any(|selection| !matches!(selection, Selection::Paths(_)));
         let predecessors = earlier

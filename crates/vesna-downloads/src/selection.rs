@@ -14,6 +14,10 @@ pub enum Selection {
     All,
     /// The files that the edition adds, and the unfinished and altered ones. None is declined.
     Added,
+    /// The files with these hashes that the user has not deleted, from a removable disk. It declines
+    /// no other file, starts no transfer, and is not stored.
+    #[serde(skip)]
+    Imported(BTreeSet<ContentHash>),
     /// The files with these paths, below them, or with these hashes, declined or not. Those that
     /// are saved are verified.
     #[serde(untagged)]
@@ -21,11 +25,16 @@ pub enum Selection {
 }
 
 impl Selection {
+    pub(crate) fn is_import(&self) -> bool {
+        matches!(self, Self::Imported(_))
+    }
+
     /// Returns whether the selection names the file with `path` and `hash`.
     pub fn names_file(&self, path: &str, hash: ContentHash) -> bool {
         match self {
             Self::All => true,
             Self::Added => false,
+            Self::Imported(hashes) => hashes.contains(&hash),
             Self::Paths(paths) => list_names(path, hash).iter().any(|name| paths.contains(name)),
         }
     }

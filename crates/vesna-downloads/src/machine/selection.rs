@@ -46,6 +46,9 @@ impl Downloads {
 
     /// Fetches or verifies the files of the collection `id` that `selection` has.
     pub(super) fn select_files(&mut self, now: Time, id: u64, selection: &Selection) {
+        if selection.is_import() {
+            return self.select_imported_files(now, id, selection);
+        }
         if *selection == Selection::Added {
             let members = self.entries.iter_members(id).filter(|own| !own.is_record_only());
             let prefetched = members.filter(|member| self.is_prefetched(member));
@@ -75,6 +78,9 @@ impl Downloads {
 
     pub(super) fn list_selected_indexes(&self, id: u64, selection: &Selection) -> Vec<usize> {
         let Some(collection) = self.get_collection(id) else { return Vec::new() };
+        if selection.is_import() {
+            return self.list_imported_indexes(id, selection);
+        }
         if *selection != Selection::Added {
             return collection.listing.list_named_files(selection);
         }

@@ -11,7 +11,9 @@ use vesna_proto::{ContentHash, Time};
 use crate::collection::{Collection, SavedCollection};
 use crate::entry::{DownloadEntry, Role};
 use crate::playbacks::Playbacks;
-use crate::{Action, Downloads, FileRecord, Label, Listing, Pending, Playback, Presence, Request};
+use crate::{
+    Action, Downloads, FileRecord, Label, Listing, Pending, Playback, Presence, Request, Selection,
+};
 
 /// All that [`Downloads::restore`] needs beside the records of the saved files.
 #[derive(Clone, Default)]
@@ -248,6 +250,7 @@ impl Downloads {
                 RowContent::Collection(collection.to_saved(self.get_choices(entry.id)).into())
             }
             None if self.waiting_prefetches.contains_key(&entry.id) => return None,
+            None if entry.is_import_only() => return None,
             // The name of a file that the user has deleted is not kept.
             None if entry.state.is_finished() && entry.presence == Presence::Gone => return None,
             None => RowContent::File {
@@ -255,10 +258,13 @@ impl Downloads {
                 record_path: entry.get_saved_path().map(Into::into),
             },
         };
-        let request = match &entry.role {
+        let mut request = match &entry.role {
             Role::Request(request) => request.clone(),
             _ => entry.get_request()?.clone().into(),
         };
+        if request.selections.iter().any(Selection::is_import) {
+            Arc::make_mut(&mut request).selections.retain(|own| !own.is_import());
+        }
         Some(RequestRow { hash: entry.hash, label: entry.label.clone(), request, content })
     }
 }

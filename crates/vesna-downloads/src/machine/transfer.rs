@@ -68,6 +68,7 @@ impl Downloads {
             Recovery::Partial(Some(resume)) if resume.verified.count_absent() == 0 => {
                 self.publish_file(now, hash, resume.size);
             }
+            Recovery::Partial(_) if self.has_only_imports(hash) => self.stop_imports(now, hash),
             Recovery::Partial(resume) => {
                 self.actions.push_back(Action::StartTransfer { hash, resume });
                 self.set_stage(

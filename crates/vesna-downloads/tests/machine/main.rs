@@ -4,6 +4,7 @@
 mod collections;
 mod editions;
 mod harness;
+mod imports;
 mod links;
 mod model;
 mod playback;

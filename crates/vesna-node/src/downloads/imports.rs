@@ -9,7 +9,7 @@ use vesna_store::ImportSource;
 use super::DownloadDriver;
 use crate::channel::Responder;
 use crate::context::Context;
-use crate::{Announcement, Download, DownloadState, Error, Resolution};
+use crate::{Announcement, Download, DownloadState, Error, Presence, Resolution};
 
 impl DownloadDriver {
     /// Has the store take content from `source` until that is dropped. Returns the directory of a
@@ -28,18 +28,22 @@ impl DownloadDriver {
         self.machine.find_collection_directory(hash).map(Into::into)
     }
 
-    /// Lets the downloads that wait for the network take their content from `source`.
+    /// Lets the downloads that wait for the network take their content from `source`, and starts the
+    /// member with `hash` of the collection `id` if it is queued behind any.
     pub(crate) fn restart_imported_transfers(
         &mut self,
         context: &mut Context,
         source: &ImportSource,
+        id: u64,
+        hash: ContentHash,
     ) {
+        self.machine.start_imported_members(context.time, self.machine.resolve_id(id), hash);
         self.machine.recover_held_files(context.time, |target| source.has_content(&target.hash));
         self.run_actions(context);
     }
 
     /// Returns the member with `hash` of the collection `id`, a running one first, or else the
-    /// collection's own request.
+    /// collection's own request. A deleted member does not count.
     pub(crate) fn get_imported_file(
         &self,
         context: &Context,
@@ -49,6 +53,9 @@ impl DownloadDriver {
         let id = self.machine.resolve_id(id);
         let mut members = self.machine.list_by_hash(hash);
         members.retain(|member| member.member_of.is_some_and(|own| own.id == id));
+        members.retain(|member| {
+            member.state != DownloadState::Missing || member.presence != Some(Presence::Gone)
+        });
         let get_rank = |member: &Download| {
             (member.state != DownloadState::Running, member.state == DownloadState::Completed)
         };

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use vesna_store::{
-    COLLECTION_SUFFIX, Collection, CopyProgress, CopyStage, Export, ExportError, ExportSummary,
-    ImportPlan, ImportSource, ProgressListener,
+    COLLECTION_SUFFIX, Collection, CollectionMember, CopyProgress, CopyStage, Export, ExportError,
+    ExportSummary, ImportPlan, ImportSource, ProgressListener,
 };
 
 use crate::channel::{create_reply, create_subscription};
@@ -52,6 +52,9 @@ pub struct ImportSummary {
     pub total_size: u64,
     /// The number of its files that were left out, since a newer edition does not list them.
     pub retracted_count: usize,
+    /// The number of its files that were left out, since the user has deleted them before.
+    #[serde(default)]
+    pub deleted_count: usize,
 }
 
 impl Handle {
@@ -97,9 +100,11 @@ impl Handle {
             let source = Arc::new(export.verify_files(plan.content.clone(), listener)?);
             let collection = Collection::parse(&plan.content).map_err(vesna_store::Error::from)?;
             let id = handle.request_import(&plan, &collection, &source, output_directory)?;
-            let download = handle.wait_for_import(id, &plan, &source, listener)?;
+            let ImportPlan { resolution, members: listed_members, publisher, .. } = plan;
+            let listed_count = listed_members.len();
+            let members = handle.wait_for_selection(id, listed_members, &source, listener)?;
+            let download = handle.wait_for_import(id, &members, &source, listener)?;
 
-            let ImportPlan { resolution, members, publisher, .. } = plan;
             let (stable_link, hash) = (resolution.link.clone(), download.hash);
             let stored = resolution.clone();
             (handle.request(|responder| {
@@ -121,7 +126,8 @@ impl Handle {
                 publisher,
                 file_count: members.len(),
                 total_size: members.iter().map(|member| member.size).sum(),
-                retracted_count: export.manifest.iter_members().count() - members.len(),
+                retracted_count: export.manifest.iter_members().count() - listed_count,
+                deleted_count: listed_count - members.len(),
             })
         })
     }
@@ -139,59 +145,96 @@ impl Handle {
         let earlier_directory = self.call(Command::Downloads, move |downloads, context| {
             Ok(downloads.prepare_import(context, hash, &source, edition))
         });
-        let hashes = plan.members.iter().map(|member| member.hash.to_string());
+        let hashes = plan.members.iter().map(|member| member.hash);
         let request = NewRequest {
             output_path: output_directory.or(earlier_directory.wait()?).map(|path| path.join("")),
             label: Some(Label {
                 name: collection.title.replace('/', "-") + COLLECTION_SUFFIX,
                 ..Label::default()
             }),
-            selection: Some(Selection::Paths(hashes.collect())),
+            selection: Some(Selection::Imported(hashes.collect())),
             ..hash.into()
         };
         Ok(self.start_downloads(vec![request]).wait()?[0].id)
     }
 
-    /// Returns the collection `id` when the files of `plan` have ended, or the first failure.
+    /// Returns those of `members` that the request `id` saves or verifies, once its collection is open.
+    fn wait_for_selection(
+        &self,
+        id: u64,
+        mut members: Vec<CollectionMember>,
+        source: &Arc<ImportSource>,
+        listener: ProgressListener,
+    ) -> Result<Vec<CollectionMember>, Error> {
+        let total_bytes = members.iter().map(|member| member.size).sum();
+        let progress = CopyProgress { stage: CopyStage::Copying, done_bytes: 0, total_bytes };
+        let Some(hash) = members.first().map(|member| member.hash) else { return Ok(members) };
+        let is_open = |own: &Download| own.collection.is_some() || own.member_of.is_some();
+        let download = self.wait_for_file(id, hash, source, is_open, || _ = listener(progress))?;
+        if !is_open(&download) {
+            return Err(describe_failure(source, hash, &download));
+        }
+        let select_members = self.call(Command::Downloads, move |downloads, context| {
+            let find_member = |hash| downloads.get_imported_file(context, id, hash).ok()?.member_of;
+            members.retain(|member| find_member(member.hash).is_some());
+            Ok(members)
+        });
+        select_members.wait()
+    }
+
+    /// Returns the collection `id` when `members` have ended, or the first failure.
     fn wait_for_import(
         &self,
         id: u64,
-        plan: &ImportPlan,
+        members: &[CollectionMember],
         source: &Arc<ImportSource>,
         listener: ProgressListener,
     ) -> Result<Download, Error> {
-        let total_bytes = plan.members.iter().map(|member| member.size).sum();
+        let total_bytes = members.iter().map(|member| member.size).sum();
         let mut progress = CopyProgress { stage: CopyStage::Copying, done_bytes: 0, total_bytes };
         let mut first_error = None;
-        for member in &plan.members {
-            let hash = member.hash;
-            let is_waiting = |download: &Download| {
-                download.state == DownloadState::Running
-                    && download.stall != Some(crate::StallReason::DiskFull)
-            };
-            let poll = |is_repeated: bool| {
-                let source = source.clone();
-                let reply = self.call(Command::Downloads, move |downloads, context| {
-                    if is_repeated {
-                        downloads.restart_imported_transfers(context, &source);
-                    }
-                    downloads.get_imported_file(context, id, hash)
-                });
-                reply.wait()
-            };
-            let mut download = poll(false)?;
-            while is_waiting(&download) {
-                // The requests exist, so the import goes on without its client.
-                let _ = listener(progress);
-                thread::sleep(POLL_INTERVAL);
-                download = poll(true)?;
-            }
-            progress.done_bytes += member.size;
-            if download.state != DownloadState::Completed || download.hash != hash {
+        for &CollectionMember { hash, size, .. } in members {
+            let is_removed = |download: &Download| download.member_of.is_none();
+            let download =
+                self.wait_for_file(id, hash, source, is_removed, || _ = listener(progress))?;
+            progress.done_bytes += size;
+            if download.state != DownloadState::Completed || is_removed(&download) {
                 first_error.get_or_insert_with(|| describe_failure(source, hash, &download));
             }
         }
         first_error.map_or_else(|| self.get_download(id).wait(), Err)
+    }
+
+    /// Returns the member with `hash` of the collection `id`, or else its request, once that has
+    /// ended, has found the disk full, or `is_done`. The import goes on without its client.
+    fn wait_for_file(
+        &self,
+        id: u64,
+        hash: ContentHash,
+        source: &Arc<ImportSource>,
+        is_done: impl Fn(&Download) -> bool,
+        mut report_progress: impl FnMut(),
+    ) -> Result<Download, Error> {
+        let poll = |is_repeated: bool| {
+            let source = source.clone();
+            let reply = self.call(Command::Downloads, move |downloads, context| {
+                if is_repeated {
+                    downloads.restart_imported_transfers(context, &source, id, hash);
+                }
+                downloads.get_imported_file(context, id, hash)
+            });
+            reply.wait()
+        };
+        let mut download = poll(false)?;
+        while download.state == DownloadState::Running
+            && download.stall != Some(crate::StallReason::DiskFull)
+            && !is_done(&download)
+        {
+            report_progress();
+            thread::sleep(POLL_INTERVAL);
+            download = poll(true)?;
+        }
+        Ok(download)
     }
 
     /// Runs `procedure` on a thread of its own. An error before its first progress is the reply's.
@@ -232,7 +275,9 @@ fn describe_failure(source: &ImportSource, hash: ContentHash, download: &Downloa
     let mut error = Error::from(vesna_store::Error::from(ExportError::ImportInterrupted { path }));
     match (&download.failure, download.state) {
         (Some(failure), _) => error.message += &format!(" ({failure})"),
-        (None, DownloadState::Running) => error.message += " (the disk of the downloads is full)",
+        (None, DownloadState::Running) if download.stall == Some(crate::StallReason::DiskFull) => {
+            error.message += " (the disk of the downloads is full)";
+        }
         (None, _) => error.message += " (its download was stopped)",
     }
     error

@@ -258,3 +258,73 @@ fn repeated_export_repairs_a_damaged_manifest_but_not_that_of_other_files() {
     fs::write(directory.join("1.mp3"), b"the episode of another programme").unwrap();
     assert_ne!(export_link(&publisher, &link, "stick"), directory);
 }
+
+fn find_download(node: &TestNode, name: &str) -> Option<Value> {
+    node.query_json(&["download", "list"]).into_iter().find(|row| row["name"] == name)
+}
+
+#[test]
+fn deleted_episodes_stay_deleted_unless_the_stick_has_no_other() {
+    let (publisher, listener) = (TestNode::start(), TestNode::start());
+    let [.., edition] = ["1.mp3", "2.mp3", "3.mp3"].map(|name| publish_episode(&publisher, name));
+    let link = get_stable_link(&edition);
+    let export = export_link(&publisher, &link, "stick");
+    let directory = get_download_directory(&import_directory(&listener, &export));
+    let delete_episode = |name| {
+        let id = find_download(&listener, name).unwrap()["id"].to_string();
+        listener.expect_success(&["download", "delete", &id]);
+    };
+    delete_episode("1.mp3");
+    fs::remove_file(directory.join("2.mp3")).unwrap();
+    publish_episode(&publisher, "4.mp3");
+    export_link(&publisher, &link, "stick");
+    for _ in 0..2 {
+        let summary = import_directory(&listener, &export);
+        assert_eq!((&summary["file_count"], &summary["deleted_count"]), (&2.into(), &2.into()));
+        assert_eq!(list_names(&directory), ["3.mp3", "4.mp3"]);
+    }
+    ["3.mp3", "4.mp3"].into_iter().for_each(delete_episode);
+    let directory = get_download_directory(&import_directory(&listener, &export));
+    assert_eq!(list_names(&directory).len(), 4);
+}
+
+#[test]
+fn partial_stick_neither_fetches_nor_declines_the_other_episodes() {
+    let [listener, publisher, courier] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    let directory = PathBuf::from(listener.expect_success(&["get", &link]).trim_end());
+    ["2.mp3", "3.mp3"].iter().for_each(|name| _ = publish_episode(&publisher, name));
+    courier.expect_success(&["get", &link, "--only", "3.mp3"]);
+    import_directory(&listener, &export_link(&courier, &link, "stick"));
+    assert_eq!(list_names(&directory), ["1.mp3", "3.mp3"]);
+    assert_eq!(find_download(&listener, "2.mp3"), None);
+    publish_episode(&publisher, "4.mp3");
+    listener.expect_success(&["get", &link]);
+    assert_eq!(list_names(&directory), ["1.mp3", "2.mp3", "3.mp3", "4.mp3"]);
+}
+
+#[test]
+fn import_does_not_wait_behind_episodes_that_wait_for_the_network() {
+    let [listener, mut publisher, courier] = start_line();
+    for number in 1..=5 {
+        publisher
+            .write_file(&format!("radio/Эфир/{number}.mp3"), &generate_content(9_000_000 + number));
+    }
+    publisher.expect_success(&["share", "add", "radio"]);
+    let [_, edition] = ["8.mp3", "9.mp3"].map(|name| publish_episode(&publisher, name));
+    let link = get_stable_link(&edition);
+    let [first_export, export] = ["8.mp3", "9.mp3"].map(|name| {
+        courier.expect_success(&["get", &link, "--only", name]);
+        export_link(&courier, &link, &format!("stick with {name}"))
+    });
+    publisher.kill();
+    let summary = import_directory(&listener, &first_export);
+    listener.expect_success(&["download", "resume", &summary["download"]["id"].to_string()]);
+    wait_until(|| find_download(&listener, "9.mp3").is_some_and(|row| row["stall"] == "queued"));
+
+    let mut command = listener.build_command(&["collection", "import", export.to_str().unwrap()]);
+    let mut process = command.spawn().unwrap();
+    wait_until(|| process.try_wait().unwrap().is_some());
+    assert!(process.wait().unwrap().success());
+    assert_eq!(list_names(&get_download_directory(&summary)), ["8.mp3", "9.mp3"]);
+}

@@ -53,6 +53,8 @@ export function openImportDialog() {
         ? createElement("p", {}, translate(signedKey, { name: sanitizeText(publisher) }))
         : createNotice(translate(isRevoked ? "edition.revoked" : "disk.unknownKey")),
       createElement("code", {}, link),
+      summary.deleted_count > 0 &&
+        createNotice(translate("disk.deleted", { count: summary.deleted_count })),
       retracted_count > 0 && createNotice(translate("disk.retracted", { count: retracted_count })),
       download.failure && createNotice(translate("disk.conflict")),
       !summary.is_followed &&

@@ -65,6 +65,10 @@ pub(super) fn import_collection(
         Some(name) => format!("Signed by {name}. Only the network can show a later revocation."),
         None => "Signed by an unknown key. Compare the link with one that you trust.".into(),
     });
+    if summary.deleted_count > 0 {
+        let files = format_files(summary.deleted_count);
+        print_notice(format_args!("Left out {files} that you have deleted before."));
+    }
     if summary.retracted_count > 0 {
         let files = format_files(summary.retracted_count);
         print_notice(format_args!("Left out as retracted by a newer edition: {files}."));
