@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
+use super::document_copies::COPY_SUFFIX;
 use super::{DataDirectory, DocumentFormat, build_file_path, passphrase, read_file};
 use crate::Error;
 use crate::cipher::Cipher;
@@ -50,16 +51,23 @@ impl StateReader {
         &self.path
     }
 
-    /// Like [`DataDirectory::load`].
+    /// Like [`DataDirectory::load`]. It reads the copy of a damaged document, which only a start repairs.
     pub fn load<T: DeserializeOwned>(
         &self,
         format: impl Into<DocumentFormat>,
     ) -> Result<Option<T>, Error> {
         let format = format.into();
-        let path = build_file_path(&self.path, format.name);
-        self.filter_damage(read_file(&self.path, format.name).and_then(|content| {
+        let load_file = |name: &str| {
+            let (content, path) = (read_file(&self.path, name)?, build_file_path(&self.path, name));
             content.map(|content| format.decode_file(&content, &self.cipher, path)).transpose()
-        }))
+        };
+        let result = load_file(format.name);
+        if matches!(result, Err(Error::Damaged { .. }))
+            && let Ok(Some(copy)) = load_file(&format!("{}{COPY_SUFFIX}", format.name))
+        {
+            return Ok(Some(copy));
+        }
+        self.filter_damage(result)
     }
 
     /// Returns the first intact one of the documents `names`, which have the same content.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
+use crate::backup::export_to_new_home;
 use crate::deposit_withdrawals::{count_stored_files, wait_until_complete};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
@@ -192,6 +193,8 @@ fn node_starts_with_its_friends_and_its_key_after_each_document_is_damaged() {
         content[20] ^= 1;
         node.write_file(&path, &content);
     }
+    // A backup reads the directory as it is.
+    export_to_new_home(&node);
     node.run(&[]);
     assert_eq!(node.query_json(&["friend", "list"]).len(), 1);
     node.wait_for_friends();
