@@ -8,4 +8,7 @@
 
 **Not attempted.** The fix is what collections have: a removal signs the released edition again without the file, with its shards and index, and then each waiting one.
 
-**Test.** `known_issue_removal_from_a_catalog_waits_for_a_missing_file` in `crates/vesna/tests/end_to_end/catalog_releases.rs`.
+A withdrawn file that `catalog review --keep` leaves listed holds back its shard in the same way. A shard could ignore a withdrawn member that the review does not report,
+but each omission of the review would then publish a name, which the custodian prevents today.
+
+**Tests.** `known_issue_removal_from_a_catalog_waits_for_a_missing_file` and `known_issue_kept_withdrawn_file_holds_back_its_catalog` in `crates/vesna/tests/end_to_end/catalog_releases.rs`.

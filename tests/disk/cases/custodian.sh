@@ -174,7 +174,7 @@ test_mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies() {
     kill_node late
     umount late/data/mirror
     start_node late
-    wait_until has_mirror_field late '"is_loading":false'
+    wait_until has_mirror_field late 'its disk is not mounted'
     mount --bind mirror-disk late/data/mirror
     wait_until has_mirror_field late '"is_idle":true'
     has_mirror_field late '"copy_count":3' || fail "copies were evicted"

@@ -217,3 +217,18 @@ fn known_issue_removal_from_a_catalog_waits_for_a_missing_file() {
     assert!(names.contains(&"News".to_owned()));
     assert_eq!(names, ["News"], "known issue: the released catalog still has the name");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the kept file")]
+fn known_issue_kept_withdrawn_file_holds_back_its_catalog() {
+    let [publisher, custodian, listener] = &start_line();
+    let [catalog_link, ..] = release_catalog(publisher, custodian);
+    expect_undecided(publisher, &["share", "remove", "radio/witness.mp3"]);
+    publisher.expect_success(&["catalog", "review", "--keep"]);
+    publisher.expect_success(&["catalog", "add", &publisher.share_file("later.mp3", b"later")]);
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
+    let names = list_names(listener, &[&catalog_link]);
+    assert!(names.contains(&"later.mp3".to_owned()), "known issue: the kept file holds it back");
+}
