@@ -15,6 +15,6 @@ function, `OpenedBackup::merge`, which reads it with the same code as an export 
 | Merging another identity's state | Anybody at a locked page could take the publishing key with a backup of their own. |
 | Refusing when the old state cannot be decrypted | That left only the wipe. Moving those files aside costs a few megabytes. |
 
-**Limits.** If a node has lost its database and made a new one, its withdrawals since then are hashed under another key than the backup's, and the restore keeps only the backup's.
+**Limits.** If a node has lost its database and made a new one, its withdrawals since then are hashed under another key than the backup's, and the restore keeps them only if the backup has none.
 
 **Evidence.** `backup::crash_points` kills or fails each rename, unlink and flush of `init`, `backup import` and the page's restore, with strace. On release 0.3.0 all four tests fail.

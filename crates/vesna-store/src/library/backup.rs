@@ -11,7 +11,9 @@ use vesna_proto::ContentHash;
 use self::former_shares::build_former_shares;
 use super::Library;
 use super::collections::StatementBackup;
-use super::state::{BACKUP_TABLES, EXCLUSIONS, KEY, PUBLICATIONS, Publication};
+use super::state::{
+    BACKUP_TABLES, EXCLUSIONS, KEY, PUBLICATIONS, Publication, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
+};
 use crate::directory::StateReader;
 use crate::{Changeset, DataDirectory, Error, Snapshot};
 
@@ -55,6 +57,14 @@ impl LibraryBackup {
         self.publications.extend(current.publications);
         let [own_key, current_key] = [&self.rows, &current.rows].map(|rows| rows.load_rows(KEY));
         if own_key?.pop().zip(current_key?.pop()).is_some_and(|(own, current)| own != current) {
+            // A lost database was replaced by one with another key, and a library has only one.
+            let rows = &self.rows;
+            if !(rows.has_rows(EXCLUSIONS)
+                || rows.has_rows(WITHDRAWN_PATHS)
+                || rows.has_rows(UNNAMED_DIRECTORIES))
+            {
+                self.rows = current.rows;
+            }
             return Ok(());
         }
         let mut own_exclusions = HashMap::<_, _>::from_iter(self.rows.load_rows(EXCLUSIONS)?);
