@@ -17,4 +17,5 @@ function, `OpenedBackup::merge`, which reads it with the same code as an export 
 
 **Limits.** If a node has lost its database and made a new one, its withdrawals since then are hashed under another key than the backup's, and the restore keeps them only if the backup has none.
 
-**Evidence.** `backup::crash_points` kills or fails each rename, unlink and flush of `init`, `backup import` and the page's restore, with strace. On release 0.3.0 all four tests fail.
+**Evidence.** `backup::crash_points` uses strace to kill or fail each rename and unlink of `init` and `backup import`, and to fail each of their flushes. It kills the page's restore at the same points, and fails its renames.
+On release 0.3.0, `init` and the import delete the copies, and the page's restore is refused. The tests do not cut the power.

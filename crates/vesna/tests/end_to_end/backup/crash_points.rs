@@ -66,14 +66,19 @@ fn inject_faults(
                     copy_directory(&template.resolve_path(""), &node.resolve_path(""));
                     run_case(&mut node, fault);
                     assert!(read_copies(&node) == *copies, "{fault:?} has changed a copy");
-                    let trace = String::from_utf8(node.read_file("trace")).unwrap();
-                    if !trace.contains("INJECTED") && !trace.contains("killed by SIGKILL") {
+                    if !has_injected_fault(&node) {
                         break;
                     }
                 }
             });
         }
     });
+}
+
+/// Returns whether the command of [`Fault::build_command`] has reached its fault.
+fn has_injected_fault(node: &TestNode) -> bool {
+    let trace = String::from_utf8(node.read_file("trace")).unwrap();
+    trace.contains("INJECTED") || trace.contains("killed by SIGKILL")
 }
 
 fn copy_directory(source: &Path, target: &Path) {
@@ -177,6 +182,8 @@ fn interrupt_page_restore(old_passphrase_path: &str) {
             node.build_command(&["stop"]).output().unwrap();
             process.try_wait().unwrap().is_some()
         });
+
+        assert!(is_confirmed || has_injected_fault(node), "{fault:?}: the restore is refused");
 
         let has_old_passphrase = old_passphrase_path != PASSPHRASE[1] && {
             let command = ["backup", "export", "old", "--backup-passphrase-file", "passphrase.txt"];
