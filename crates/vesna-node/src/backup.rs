@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::mirror::MirrorState;
-use vesna_store::deposit_tables::restore::{CopyBackup, PublisherBackup, Replacement, StateReader};
 use vesna_store::{
-    DataDirectory, DepositBackup, DownloadInventory, IDENTITY_FORMAT, LibraryBackup, PublisherKey,
+    CopyBackup, DataDirectory, DepositBackup, DownloadInventory, IDENTITY_FORMAT, LibraryBackup,
+    PublisherBackup, PublisherKey, Replacement, StateReader,
 };
 use zeroize::Zeroizing;
 
@@ -115,11 +115,8 @@ pub fn export_backup(
         has_all_downloads: false,
     })
     .map_err(|error| SystemError::from_failure("encode the backup", error))?;
-    let content = vesna_store::deposit_tables::restore::seal_backup(
-        &Zeroizing::new(json),
-        backup_passphrase,
-        data_directory,
-    )?;
+    let content =
+        vesna_store::seal_backup(&Zeroizing::new(json), backup_passphrase, data_directory)?;
     OpenedBackup::open(&content, data_directory, backup_passphrase)?;
     Ok(content)
 }
@@ -130,10 +127,7 @@ pub fn confirm_backup(
     passphrase: Option<&str>,
     key: PublisherKey,
 ) -> Result<(), Error> {
-    Ok(vesna_store::deposit_tables::restore::confirm_backup(
-        &DataDirectory::open(data_directory, passphrase)?,
-        key,
-    )?)
+    Ok(vesna_store::confirm_backup(&DataDirectory::open(data_directory, passphrase)?, key)?)
 }
 
 fn read_usage(reader: &StateReader) -> Result<StoredUsage, Error> {
@@ -163,7 +157,7 @@ impl OpenedBackup {
     /// Decrypts the backup `content`, which was read from `path`.
     pub fn open(content: &[u8], path: &Path, passphrase: &str) -> Result<Self, Error> {
         let not_backup = || BackupError::NotBackup { path: path.to_owned() };
-        if !vesna_store::deposit_tables::restore::is_archive(content) {
+        if !vesna_store::is_archive(content) {
             return Err(not_backup().into());
         }
         let json = vesna_store::unseal_archive(content, passphrase, path)?;

@@ -5,8 +5,7 @@ use std::path::Path;
 use std::thread::{self, JoinHandle};
 
 use vesna_link::{Identity, Socket, UdpTcpSocket};
-use vesna_store::deposit_tables::restore::StateReader;
-use vesna_store::{DataDirectory, EventQueue, PassphraseVerifier};
+use vesna_store::{DataDirectory, EventQueue, PassphraseVerifier, StateReader};
 
 use crate::channel::create_reply;
 use crate::command::CommandSender;

@@ -8,7 +8,6 @@ mod backup;
 mod catch_up;
 mod commands;
 mod copies;
-mod copy_backup;
 mod feed;
 mod lists;
 mod location;

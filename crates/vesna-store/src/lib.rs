@@ -10,6 +10,7 @@ mod chunk_io;
 mod cipher;
 mod collection;
 mod content_file;
+mod copy_backup;
 mod copy_store;
 mod database;
 mod database_damage;
@@ -48,9 +49,10 @@ pub use catalogs::{
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,
     CollectionMember, Edition, EditionKind, EditionStatus, EditionTotals, KnownPublisher,
-    MAX_COLLECTION_SIZE, PUBLISHERS, Publishers, Resolution, StableLink, describe_unsigned,
-    provision_signing_key,
+    MAX_COLLECTION_SIZE, PUBLISHERS, PublisherBackup, Publishers, Resolution, StableLink,
+    confirm_backup, describe_unsigned, provision_signing_key,
 };
+pub use copy_backup::CopyBackup;
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
 pub use database_damage::{DamageEffect, DatabaseDamage};
@@ -61,10 +63,11 @@ pub use deposit::{
 pub use directory::{
     DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DirectoryCloser,
     DocumentFormat, FRIENDS, IDENTITY, IDENTITY_FORMAT, MIRROR_CATALOG, Migration,
-    PassphraseVerifier, REQUESTS, SHARES, SealedFiles, WipeMarkers, change_passphrase,
-    check_passphrase, create_recorded_file, destroy_keys, has_old_file, has_passphrase,
-    has_unrecorded_downloads, is_initialized, list_covered_directories, list_unreachable_paths,
-    may_have_only_copies, remove_empty_directory, seal_archive, unseal_archive, wipe,
+    PassphraseVerifier, REQUESTS, Replacement, SHARES, SealedFiles, StateReader, WipeMarkers,
+    change_passphrase, check_passphrase, create_recorded_file, destroy_keys, finish_replacement,
+    has_old_file, has_passphrase, has_unfinished_replacement, has_unrecorded_downloads, is_archive,
+    is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
+    remove_empty_directory, seal_archive, seal_backup, unseal_archive, wipe,
 };
 pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,
@@ -94,7 +97,7 @@ pub use library::{
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{
     FileCheck, MIRROR_PENDING_HIDES, MIRROR_PURGES, MirrorImporter, SourceFile, StagedFile,
-    has_mirror, read_mirror_purges,
+    has_mirror,
 };
 pub use panic::install_panic_hook;
 pub use publisher_key::{PublisherError, PublisherKey, SigningKey};

@@ -28,15 +28,15 @@ use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path};
 use crate::error::IoResultExt;
 use crate::open_deposits::OpenDeposits;
 use crate::{
-    CatalogError, Catalogs, Changeset, CopyDescription, CopyStore, DataDirectory, DetachedDocument,
-    Error, Table, platform,
+    CatalogError, Catalogs, Changeset, CopyDescription, CopyStore, DataDirectory, Error, Table,
+    platform,
 };
 
 /// The name of the document with the [`MirrorState`].
 const MIRROR_STATE: &str = "mirror-state";
 
 /// That document and its copy. Without the state, the files of a changed shard would be unlisted.
-const STATE_DOCUMENTS: [&str; 2] = [MIRROR_STATE, "mirror-state-copy"];
+pub(crate) const STATE_DOCUMENTS: [&str; 2] = [MIRROR_STATE, "mirror-state-copy"];
 
 /// The copies that are hidden or deleted, until their disk has taken that change.
 pub const MIRROR_PENDING_HIDES: Table<ContentHash, ()> = Table::new("mirror-pending-hides");
@@ -54,23 +54,6 @@ const RESERVED_SPACE: u64 = 1 << 30;
 pub fn has_mirror(path: &Path) -> bool {
     KEY_DOCUMENTS.iter().any(|name| build_file_path(path, name).exists())
         || !matches!(CopyStore::has_copy_files(&path.join(MIRROR_DIRECTORY)), Ok(false))
-}
-
-/// Returns the purges in the data directory at `path`, whose node may be running.
-pub fn read_mirror_purges(
-    path: &Path,
-    passphrase: Option<&str>,
-) -> Result<Option<MirrorState>, Error> {
-    // Release fb2d487 kept them in the state alone.
-    for name in [MIRROR_PURGES, MIRROR_STATE] {
-        let document = DetachedDocument::read(path, name);
-        match document.and_then(|found| found.map(|found| found.decode(passphrase)).transpose()) {
-            Ok(Some(state)) => return Ok(MirrorState::extract_purges(&state)),
-            Ok(None) | Err(Error::Damaged { .. }) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(None)
 }
 
 /// A node's mirror, which is off until it has a quota.

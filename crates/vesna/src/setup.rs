@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use vesna_node::{Cause, Config, ErrorKind, Handle, Node, OpenedBackup};
 use vesna_store::DataDirectory;
-use vesna_store::deposit_tables::restore::StateReader;
+use vesna_store::StateReader;
 
 pub use self::request::{BackupUpload, StartupRequest};
 pub(crate) use self::restore::{ReplacedState, RestorePlan};
@@ -78,8 +78,7 @@ impl Cause for StartupError {
 
 /// Creates or imports the identity as `request` says, and starts the node.
 pub(crate) fn start_node(data_directory: &Path, request: &StartupRequest) -> Result<Node> {
-    vesna_store::deposit_tables::restore::finish_replacement(data_directory)
-        .map_err(vesna_node::Error::from)?;
+    vesna_store::finish_replacement(data_directory).map_err(vesna_node::Error::from)?;
     if let Some(upload) = &request.backup {
         return restore_stopped_node(data_directory, upload, request.get_passphrase());
     }
@@ -269,11 +268,8 @@ pub(crate) fn restore_running_node(
     match plan.apply(data_directory, new_passphrase, replaced) {
         Ok(_) => {}
         // It has failed after its commit.
-        Err(_)
-            if vesna_store::deposit_tables::restore::has_unfinished_replacement(data_directory) =>
-        {
-            vesna_store::deposit_tables::restore::finish_replacement(data_directory)
-                .map_err(vesna_node::Error::from)?;
+        Err(_) if vesna_store::has_unfinished_replacement(data_directory) => {
+            vesna_store::finish_replacement(data_directory).map_err(vesna_node::Error::from)?;
         }
         Err(error) => {
             *successor = Node::restart(&reader, former_config).ok();

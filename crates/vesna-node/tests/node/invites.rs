@@ -2,8 +2,7 @@
 
 use serde_json::{Value, json};
 use vesna_node::{ConnectionProblem, FriendName, OpenedBackup};
-use vesna_store::deposit_tables::restore::Replacement;
-use vesna_store::{DataDirectory, DocumentFormat, FRIENDS};
+use vesna_store::{DataDirectory, DocumentFormat, FRIENDS, Replacement};
 
 use crate::harness::{TestNode, wait_until};
 

@@ -80,13 +80,3 @@ impl Drop for CopyKey {
         zeroize::Zeroize::zeroize(&mut self.0);
     }
 }
-
-/// The items of a backup and a restore.
-pub mod restore {
-    pub use crate::collection::{PublisherBackup, confirm_backup};
-    pub use crate::deposit::copy_backup::CopyBackup;
-    pub use crate::directory::{
-        Replacement, StateReader, finish_replacement, has_unfinished_replacement, is_archive,
-        seal_backup,
-    };
-}

@@ -53,7 +53,7 @@ pub(super) fn read_backup_file(path: &Path) -> Result<Vec<u8>> {
     let read_content = || {
         let (mut file, mut content) = (File::open(path)?, Vec::new());
         file.by_ref().take(4096).read_to_end(&mut content)?;
-        if vesna_store::deposit_tables::restore::is_archive(&content) {
+        if vesna_store::is_archive(&content) {
             file.read_to_end(&mut content)?;
         }
         std::io::Result::Ok(content)

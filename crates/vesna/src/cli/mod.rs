@@ -93,7 +93,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
     let find_directory = || {
         let directory = find_data_directory(data_directory.as_deref())?;
         if !is_wipe {
-            vesna_store::deposit_tables::restore::finish_replacement(&directory)?;
+            vesna_store::finish_replacement(&directory)?;
         }
         anyhow::Ok(directory)
     };

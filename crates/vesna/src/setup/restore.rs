@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use vesna_node::{Config, OpenedBackup, RestoreLoss};
-use vesna_store::deposit_tables::restore::{Replacement, StateReader};
+use vesna_store::{Replacement, StateReader};
 
 use super::{ListenRequest, StartupError, check_no_identity, propose_config};
 use crate::config;

@@ -8,11 +8,8 @@ use zeroize::Zeroizing;
 use crate::catalogs::DOCUMENT as CATALOG_DOCUMENT;
 use crate::directory::StateReader;
 use crate::library::CollectionBackup;
-use crate::mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES};
+use crate::mirror::{KEY_DOCUMENTS, MIRROR_PENDING_HIDES, MIRROR_PURGES, STATE_DOCUMENTS};
 use crate::{Changeset, DataDirectory, Error, Snapshot};
-
-const KEY_DOCUMENTS: [&str; 2] = ["mirror-key", "mirror-key-copy"];
-const STATE_DOCUMENTS: [&str; 2] = ["mirror-state", "mirror-state-copy"];
 
 type Key = Zeroizing<[u8; 32]>;
 
