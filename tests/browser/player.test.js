@@ -119,6 +119,28 @@ test("the first page continues a recording after a reload and after a restart", 
   assert.deepEqual(storage, ["login-code"]);
 });
 
+test("a paused player goes on from where another one has stopped", async () => {
+  await clickButton(findPlayer(), "Pause");
+  const pausedAt = Math.floor(await getMediaProperty("currentTime"));
+  await waitUntil("the pause is stored", async () => {
+    return (await getDownload()).playback.position_s === pausedAt;
+  });
+  const { hash } = await getDownload();
+  await network.listeners.mp3.sendRequest("PUT", `playback/${hash}`, { position_s: 2100 });
+  await clickButton(findPlayer(), "Play");
+  await waitForAudio(page, 2100);
+});
+
+test("playback goes on by itself when its source returns after a minute", async () => {
+  await network.holder.stop();
+  await seekTo(page, 1500);
+  await findPlayer().getByText("This part has not arrived").waitFor({ timeout: 150_000 });
+  await network.holder.start();
+  await waitUntil("the download receives data", async () => !(await getDownload()).stall);
+  await findPlayer().getByText("This part has not arrived").waitFor({ state: "hidden" });
+  await waitForAudio(page, 1500);
+});
+
 test("the speed outlasts a reload", async () => {
   await page.getByRole("combobox", { name: "Speed" }).selectOption("1.5");
   await page.reload();

@@ -37,6 +37,8 @@ import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./
  * @property {boolean} [isPaused] Whether the user has paused it before it had a stream.
  * @property {boolean} [hasFailed]
  * @property {string} [savedPlayback] As JSON.
+ * @property {number} [storedSeconds] The node's position, when this player last read or wrote it.
+ * @property {boolean} [isReadingPosition] Whether it must not save, since it may be out of date.
  */
 /** @typedef {(signal: AbortSignal) => Promise<unknown>} Prepare */
 
@@ -106,7 +108,10 @@ media.ontimeupdate = media.onseeking = () => {
 };
 media.ondurationchange = renderPosition;
 media.onloadedmetadata = () => (media.hidden = media.videoWidth === 0);
-media.onplay = () => renderToggle(false);
+media.onplay = () => {
+  renderToggle(false);
+  void adoptStoredPosition();
+};
 media.onpause = () => {
   renderToggle(true);
   clearStall();
@@ -189,13 +194,13 @@ export function pausePlayer() {
 /**
  * @param {Track["file"]} file
  * @param {Prepare} [prepare]
- * @param {number} [startSeconds] Replaces the remembered position.
+ * @param {Track} [failed] The attempt that this one continues, unless another player has gone on.
  */
-async function loadTrack(file, prepare, startSeconds) {
+async function loadTrack(file, prepare, failed) {
   unloadTrack();
   const controller = new AbortController();
   /** @type {Track} */
-  const own = (track = { file, controller, prepare, positionSeconds: startSeconds });
+  const own = (track = { file, controller, prepare, positionSeconds: failed?.positionSeconds });
   next.hidden = true;
   setText(title, formatName(file));
   setText(stall, translate("player.waiting"));
@@ -217,8 +222,10 @@ async function loadTrack(file, prepare, startSeconds) {
     if (own !== track) return;
     own.downloadId = download?.id;
     own.isPlayed = download?.playback?.is_played;
+    own.storedSeconds = download?.playback?.position_s ?? 0;
+    const isNewest = (failed?.storedSeconds ?? own.storedSeconds) === own.storedSeconds;
     media.src = getStreamUrl(hash);
-    media.currentTime = startSeconds ?? download?.playback?.position_s ?? 0;
+    media.currentTime = (isNewest ? failed?.positionSeconds : undefined) ?? own.storedSeconds;
   } catch (error) {
     if (own === track) showFailure(own, ...describeError(error));
     return;
@@ -275,13 +282,34 @@ function closePlayer() {
 async function savePosition() {
   const own = track;
   savedAt = performance.now();
-  if (own?.downloadId === undefined || media.readyState === 0) return;
+  if (own?.downloadId === undefined || own.isReadingPosition || media.readyState === 0) return;
   const positionSeconds = media.error ? own.positionSeconds : media.currentTime;
   const playback = createPlayback(positionSeconds ?? 0, media.duration, own.isPlayed ?? false);
   if (JSON.stringify(playback) === own.savedPlayback) return;
   own.savedPlayback = JSON.stringify(playback);
   own.isPlayed = playback.is_played;
-  await savePlayback(own.file.hash, playback).catch(() => (own.savedPlayback = undefined));
+  await savePlayback(own.file.hash, playback).then(
+    () => (own.storedSeconds = playback.position_s),
+    () => (own.savedPlayback = undefined),
+  );
+}
+
+/** Goes on from where another tab or device has stopped while this player was paused. */
+async function adoptStoredPosition() {
+  const own = track;
+  if (own?.savedPlayback === undefined || own.isReadingPosition) return;
+  own.isReadingPosition = true;
+  await waitForSaves();
+  /** @type {Download | null} */
+  const download = await queryDownload();
+  own.isReadingPosition = false;
+  if (own !== track) return;
+  if (download) {
+    const { position_s = 0, is_played = false } = download.playback ?? {};
+    if (position_s > 0 && position_s !== own.storedSeconds) media.currentTime = position_s;
+    own.isPlayed = is_played;
+  }
+  if (media.paused) void savePosition().then(refreshPlaybacks);
 }
 
 /** @returns {Promise<any>} The answer for `path` below the current download, or `null`. */
@@ -316,6 +344,7 @@ function clearStall() {
 /** The browser reports a stream that has ended with an error like a file that it cannot decode. */
 async function explainFailure() {
   const own = track;
+  const wasPlaying = !media.paused;
   const isNetworkError = media.error?.code === MediaError.MEDIA_ERR_NETWORK;
   /** @type {Download | null} */
   const download = await queryDownload();
@@ -325,8 +354,23 @@ async function explainFailure() {
     showFailure(own, translate("player.stopped"));
   } else if (download?.state === "running" && (download.stall || isNetworkError)) {
     showFailure(own, translate("player.stalled"));
+    if (wasPlaying) void resumeAfterStall(own);
   } else {
     showFailure(own, translate("player.error"));
+  }
+}
+
+/**
+ * Plays `own` again once its download receives data, or is complete.
+ * @param {Track} own
+ */
+async function resumeAfterStall(own) {
+  while (own === track) {
+    await new Promise((resolve) => setTimeout(resolve, ACCESS_CHECK_INTERVAL_MS));
+    /** @type {Download | null} */
+    const download = own === track ? await queryDownload() : null;
+    if (download?.state !== "running" && download?.state !== "completed") return;
+    if (!download.stall) return loadTrack(own.file, undefined, own);
   }
 }
 
@@ -366,7 +410,7 @@ function findNextEpisode() {
 function togglePlayback() {
   if (!track) return;
   if (track.hasFailed) {
-    void loadTrack(track.file, track.prepare, track.positionSeconds);
+    void loadTrack(track.file, track.prepare, track);
   } else if (!media.src) {
     track.isPaused = !track.isPaused;
     renderToggle(track.isPaused);
