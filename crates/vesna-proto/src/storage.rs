@@ -57,6 +57,12 @@ pub trait Storage {
     /// Returns the shared file whose hash has this locator.
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo>;
 
+    /// Returns up to `limit` descriptions of `hash`, if it is shared under several names. Any of
+    /// them may be the one result that [`Self::find_by_terms`] has for it.
+    fn list_descriptions(&mut self, _hash: &ContentHash, _limit: usize) -> Vec<FileInfo> {
+        Vec::new()
+    }
+
     /// Returns the group that a ticket for `file` opens, if it has one. `file` is a result of
     /// [`Self::find_by_terms`] or [`Self::find_by_locator`], and its description selects the store.
     fn find_group(&mut self, _file: &FileInfo) -> Option<GroupId> {

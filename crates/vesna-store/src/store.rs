@@ -416,6 +416,11 @@ impl Storage for Store {
         self.sources.find_by_locator(locator)
     }
 
+    fn list_descriptions(&mut self, hash: &ContentHash, limit: usize) -> Vec<FileInfo> {
+        let library = self.sources.get_served_library();
+        library.map_or_else(Vec::new, |library| library.list_descriptions(hash, limit))
+    }
+
     fn find_group(&mut self, file: &FileInfo) -> Option<GroupId> {
         self.sources.find_group(file)
     }

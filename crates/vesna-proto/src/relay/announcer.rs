@@ -34,6 +34,11 @@ pub(super) struct Announcer<S> {
 }
 
 impl<S: Status> Announcer<S> {
+    /// Returns whether the clock in `status` has been set since friends were told.
+    pub(super) fn has_clock_changed(&self, now: Time, status: &S) -> bool {
+        status.get_unix_time().abs_diff(self.clock.read(now)) > MAX_CLOCK_ERROR_S
+    }
+
     /// Tells the links from `list_links` of `status`, if it has changed enough.
     pub(super) fn update(
         &mut self,
@@ -42,7 +47,7 @@ impl<S: Status> Announcer<S> {
         list_links: impl FnOnce() -> Vec<LinkId>,
     ) {
         if status.is_urgent(&self.status)
-            || status.get_unix_time().abs_diff(self.clock.read(now)) > MAX_CLOCK_ERROR_S
+            || self.has_clock_changed(now, &status)
             || (now - self.changed_at >= MIN_INTERVAL && status.has_drifted(&self.status))
         {
             self.status = status;

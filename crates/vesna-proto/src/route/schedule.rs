@@ -54,11 +54,13 @@ impl KeySchedule {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let mut ring = self.ring.clone();
-        if is_rotating || ring.get_rotation_time() <= now {
-            if ring.keys.len() == MAX_KEY_COUNT {
-                let message = format!("{MAX_KEY_COUNT} route keys are live; try again later");
-                return Err(io::Error::other(message));
-            }
+        let is_full = ring.keys.len() == MAX_KEY_COUNT;
+        if is_rotating && is_full {
+            let message = format!("{MAX_KEY_COUNT} route keys are live; try again later");
+            return Err(io::Error::other(message));
+        }
+        // A timed rotation of a full ring waits until the oldest key is erased.
+        if is_rotating || (ring.get_rotation_time() <= now && !is_full) {
             ring.add_key(&mut self.rng);
         }
         storage.save_keys(&ring.encode())?;
@@ -79,7 +81,8 @@ impl KeySchedule {
             return Some(Err(io::ErrorKind::TimedOut.into()));
         }
         if result.is_ok() {
-            let next_change = ring.get_erase_time().into_iter().chain([ring.get_rotation_time()]);
+            let rotate_at = (ring.keys.len() < MAX_KEY_COUNT).then(|| ring.get_rotation_time());
+            let next_change = ring.get_erase_time().into_iter().chain(rotate_at);
             self.save_at = next_change.fold(ring.uptime + SAVE_INTERVAL, Time::min);
             self.ring = ring;
         }

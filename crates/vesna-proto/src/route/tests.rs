@@ -236,3 +236,17 @@ fn own_query_route_fails_exactly_in_the_slots_of_its_virtual_hops() {
         }
     }
 }
+
+#[test]
+fn timed_rotation_of_a_full_ring_waits_without_an_error() {
+    let mut line = Line::new(1, 1);
+    let node = &mut line.nodes[0];
+    while node.save_keys(Time::ZERO, true).is_ok() {}
+    let rotate_at = node.keys.ring().get_rotation_time();
+    node.save_keys(rotate_at, false).unwrap();
+    assert!(node.keys.get_save_time() > rotate_at);
+    while node.keys.ring().get_rotation_time() == rotate_at {
+        node.save_keys(node.keys.get_save_time(), false).unwrap();
+    }
+    assert!(node.keys.ring().uptime() <= Time::ZERO + super::keys::RETENTION);
+}

@@ -66,6 +66,17 @@ impl Library {
         Some(GroupMatches { matches: Matches { files, is_truncated }, visited_count })
     }
 
+    /// Returns the descriptions of the first `limit` copies of `hash` that are offered by name.
+    pub(crate) fn list_descriptions(&self, hash: &ContentHash, limit: usize) -> Vec<FileInfo> {
+        let table = self.table.read();
+        let copies = table.find_by_hash(hash).filter_map(|slot| self.get_named_copy(&table, slot));
+        copies
+            .filter(|copy| copy.hash() == *hash)
+            .take(limit)
+            .map(ScannedFile::to_file_info)
+            .collect()
+    }
+
     /// Returns whether the content `hash` is offered by name at any path.
     pub(crate) fn is_offered_by_name(&self, hash: &ContentHash) -> bool {
         self.has_named_copy(hash, |_| true)

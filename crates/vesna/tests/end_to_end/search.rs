@@ -378,3 +378,21 @@ fn piping_a_search_into_get_again_saves_no_second_copy() {
     let has_second_copy = anna.resolve_path("saved/Архив/хроника.mp3").exists();
     assert!(!has_second_copy, "the file is saved twice");
 }
+
+#[test]
+fn recording_with_several_long_names_is_found_by_every_search() {
+    let [holder, searcher] = start_line();
+    let title =
+        "Беседа о правах человека и свободе слова в Советском Союзе, запись из архива радио";
+    let directory =
+        "radio/Передачи радиостанции за разные годы, собранные слушателями и оцифрованные в архиве";
+    for index in 0..200 {
+        holder.write_file(&format!("{directory} {index}/{title}.mp3"), b"recording");
+    }
+    holder.write_file("radio/ready.mp3", b"ready");
+    holder.expect_success(&["share", "add", "radio"]);
+    wait_until(|| !searcher.query_json(&["search", "ready"]).is_empty());
+    for word in ["правах", "союзе"] {
+        assert_eq!(searcher.query_json(&["search", word]).len(), 1, "{word}");
+    }
+}

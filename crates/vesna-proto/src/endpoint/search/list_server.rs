@@ -113,14 +113,19 @@ impl ListServer {
         }
         // A description from another store would link that store to the ticket's.
         let to_requested_list = |context: &mut Context<'_>, file: FileInfo| {
-            let list = (context.find_group(&file) == group).then(|| List::encode(&[file]).0);
-            list.filter(|list| list.compute_id(1) == request.id)
+            let list = List::encode(std::slice::from_ref(&file)).0;
+            (list.compute_id(1) == request.id && context.find_group(&file) == group).then_some(list)
         };
         let file = context.storage.find_by_locator(&hash.to_locator())?;
         if let Some(list) = to_requested_list(context, file) {
             return Some(list);
         }
         has_budget.then_some(())?;
+        // A search returns one of a file's names at random, so it need not return the hit's again.
+        let mut files = self.finder.list_descriptions(context, &hash).into_iter();
+        if let Some(list) = files.find_map(|file| to_requested_list(context, file)) {
+            return Some(list);
+        }
         let files = self.finder.find_matches(context, &terms, MAX_LISTED_COUNT).files;
         let mut files = files.into_iter().filter(|file| file.hash == hash);
         files.find_map(|file| to_requested_list(context, file))

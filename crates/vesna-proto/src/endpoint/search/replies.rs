@@ -120,6 +120,16 @@ impl ReplyFinder {
         matches
     }
 
+    pub(super) fn list_descriptions(
+        &mut self,
+        context: &mut Context<'_>,
+        hash: &ContentHash,
+    ) -> Vec<FileInfo> {
+        let files = context.storage.list_descriptions(hash, MAX_FILE_COUNT);
+        self.0.take(files.len() as f64);
+        files
+    }
+
     /// Returns the matches in the directory `group`, which has the file `anchor`, and their list.
     /// There is none if it would be too long, or if the budget is spent.
     pub(super) fn build_list(

@@ -134,12 +134,14 @@ impl DownloadTable {
         self.table.batches.remove_idle();
     }
 
-    /// Gives `source` to the first of [`Owner::ALL`] that is downloading its file, or caches it.
+    /// Gives `source` to one download of its file, or caches it: to the first of [`Owner::ALL`]
+    /// that has no source, or else to the first. Otherwise one that waits would starve the others.
     pub(crate) fn add_source(&mut self, source: Source) {
         let now = source.get_issue_time();
         self.table.batches.add_list_source(now, &source);
-        let mut keys = Owner::ALL.into_iter().map(|owner| (owner, source.file.hash));
-        let key = keys.find(|key| self.downloads.get(key).is_some());
+        let keys = Owner::ALL.into_iter().map(|owner| (owner, source.file.hash));
+        let downloads = keys.filter_map(|key| Some((self.downloads.get(&key)?.has_source(), key)));
+        let key = downloads.min().map(|(_, key)| key);
         match key.and_then(|key| self.downloads.get_mut(&key)) {
             Some(download) => {
                 download.announce_hit(now, &mut self.table.batches, &source);

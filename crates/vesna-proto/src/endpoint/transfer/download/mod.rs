@@ -315,6 +315,10 @@ impl Download {
         self.discovery.extend_answer_timeout(now);
     }
 
+    pub(super) fn has_source(&self) -> bool {
+        !self.sources.is_empty() || !self.circuits.is_empty()
+    }
+
     /// Closes every circuit in good order, and returns all sources, best first.
     pub(super) fn close(
         &mut self,

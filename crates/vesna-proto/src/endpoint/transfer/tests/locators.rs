@@ -6,7 +6,7 @@ use super::testbed::Testbed;
 use crate::endpoint::Resources;
 use crate::endpoint::transfer::{Owner, Source};
 use crate::wire::Marks;
-use crate::{CHUNK_LEN, ChunkSet, ContentHash, Resume};
+use crate::{CHUNK_LEN, ChunkSet, ContentHash, Event, Resume};
 
 const WAITING_COUNT: u8 = 250;
 
@@ -109,4 +109,21 @@ fn parked_downloads_search_in_order_at_the_full_rate() {
     // The burst, and 40 a second.
     assert!(searched.len() >= 128 + 1180, "{} locators", searched.len());
     assert!(searched == hashes[..searched.len()]);
+}
+
+#[test]
+fn download_that_waits_for_space_leaves_hits_to_the_other_owners() {
+    let mut testbed = Testbed::new(1);
+    let file = testbed.share_file(1, 3 * CHUNK_LEN);
+    testbed.downloader.resources.storage.is_full = true;
+    testbed.start_download(file.hash);
+    let key = (Owner::Memory, file.hash);
+    testbed.downloads.start(&mut testbed.downloader.borrow_context(), key, None);
+    for _ in 0..2 {
+        let source = testbed.create_source(&file, 1e6);
+        testbed.downloads.add_source(source);
+    }
+    testbed.run_for(10.0);
+    let events = &testbed.downloader.resources.events;
+    assert!(events.iter().any(|event| matches!(event, Event::ContentFetched { .. })));
 }
