@@ -188,7 +188,7 @@ impl DataDirectory {
     }
 
     fn new(path: &Path, cipher: Cipher, lock_file: LockFile) -> Result<Self, Error> {
-        platform::restrict_to_owner(path).add_context("restrict access to", path)?;
+        platform::ensure_private(path).add_context("restrict access to", path)?;
         let path = path.canonicalize().add_context("open", path)?;
         let database = Mutex::new(DatabaseFile::new(&path));
         Ok(Self(Arc::new(Inner { path, cipher, write_lock: Mutex::new(()), database, lock_file })))
@@ -262,6 +262,10 @@ impl DataDirectory {
 
 /// Prepares the locked directory at `path`, which has no identity, for one.
 fn claim_empty_directory(path: &Path, lock_file: &LockFile) -> Result<(), Error> {
+    // A new node must not depend on where its disk is mounted. A staged state is an existing node's.
+    if !path.ends_with(build_file_path(Path::new(""), staging::STAGING)) {
+        platform::restrict_to_owner(path).add_context("restrict access to", path)?;
+    }
     let marker_path = build_file_path(path, CREATION_MARKER);
     if lock_file.has_wipe_mark() {
         wipe::delete_state(path, &[CREATION_MARKER])?;

@@ -28,10 +28,22 @@ pub fn add_passphrase(path: &Path, passphrase: &str) -> Result<(), Error> {
     IRREPLACEABLE.iter().try_for_each(|name| read_file(path, name).map(drop))?;
     // A key with one damaged bit can be found again, unless its plaintext is overwritten.
     source.load_redundant::<serde_json::Value>(crate::mirror::KEY_DOCUMENTS)?;
+    CONTENT_DIRECTORIES.into_iter().try_for_each(|name| check_disk_mounted(&source, name))?;
     let result = stage_copy(&source, passphrase);
     // Windows cannot replace a file that SQLite has open.
     source.lock_database().close();
     resolve_interrupted(path).and(result)
+}
+
+/// Fails if the disk of the subdirectory `name` is absent, since its files would stay plaintext.
+fn check_disk_mounted(directory: &DataDirectory, name: &str) -> Result<(), Error> {
+    if !directory.is_disk_unmounted(name) {
+        return Ok(());
+    }
+    let message = format!(
+        "its disk is not mounted; mount it, or delete {name}.mounted.vesna if that disk is gone for good"
+    );
+    Err(io::Error::other(message)).add_context("encrypt", &directory.path().join(name))
 }
 
 pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {

@@ -15,15 +15,48 @@ pub(crate) fn build_private_options() -> OpenOptions {
     options
 }
 
-/// Makes `directory` accessible to its owner only. On Windows, the user's profile already is.
+/// Makes `directory` accessible to its owner only, or fails. On Windows, the user's profile already is.
 pub(crate) fn restrict_to_owner(directory: &Path) -> io::Result<()> {
     #[cfg(unix)]
     if fs::metadata(directory)?.mode() & 0o077 != 0 {
         fs::set_permissions(directory, fs::Permissions::from_mode(0o700))?;
+        // FAT, exFAT and NTFS can accept the call and ignore it.
+        if fs::metadata(directory)?.mode() & 0o077 != 0 {
+            return Err(io::Error::other(
+                "its file system lets other users read it; mount the disk with umask=077, or keep \
+                 the node's data on another disk",
+            ));
+        }
     }
     #[cfg(not(unix))]
     let _ = directory;
     Ok(())
+}
+
+/// Like [`restrict_to_owner`], but accepts a directory that no other user can reach.
+pub(crate) fn ensure_private(directory: &Path) -> io::Result<()> {
+    let result = restrict_to_owner(directory);
+    #[cfg(unix)]
+    if result.is_err() && is_closed_to_others(&directory.canonicalize()?)? {
+        return Ok(());
+    }
+    result
+}
+
+/// Returns whether the canonical `directory`, or an ancestor, lets no other user enter.
+///
+/// The group bits of a directory of root's do not count: a desktop mounts a disk below one that only
+/// an ACL opens to its user, and those bits are then the ACL's mask.
+#[cfg(unix)]
+fn is_closed_to_others(directory: &Path) -> io::Result<bool> {
+    for path in directory.ancestors() {
+        let metadata = fs::metadata(path)?;
+        let search_bits = if metadata.gid() == 0 { 0o001 } else { 0o011 };
+        if metadata.mode() & search_bits == 0 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Makes the creation or renaming of `path` survive a power loss.
