@@ -20,7 +20,7 @@ The figures are those of the design review's prototype, with 100,000 rows of 300
 ## Decisions
 
 - **SQLite sees no data.** A row is a table's name, a keyed hash of the key, and the key and value sealed by the directory's cipher. With a
-  passphrase, a seized file shows the number and the lengths of each table's rows, as the documents' sizes did. There are no queries: state is in memory.
+  passphrase, a seized file shows the number and the lengths of each table's rows, as the documents' sizes did ([since hidden](row-groups.md)). There are no queries: state is in memory.
 - **JSON, not postcard.** The rows are about twice as long. But postcard is not self-describing, so a `skip_serializing_if` or a new field
   silently changes what old rows mean. With JSON, a field with a default is a migration that needs no code.
 - **No row ID.** A table with one is stored in the order of insertion, which would show in which order files were accepted or deposited.
@@ -28,7 +28,7 @@ The figures are those of the design review's prototype, with 100,000 rows of 300
 - **A long value is stored in parts of 16 KiB.** Without a row ID, a search reads the whole of each record that it compares. With a collection of 10,000 files
   in the database, that took a quarter of an import's CPU time. A second table for long values would be searched by each write too.
 - **A rollback journal, `secure_delete`, and `synchronous = EXTRA`.** A write-ahead log keeps old rows. `FULL` does not flush the deletion of the
-  journal, so a power loss could undo a confirmed withdrawal. The journal's freed blocks are not overwritten; only a passphrase protects those.
+  journal, so a power loss could undo a confirmed withdrawal. The journal [is overwritten after the commit](bugs/deleted-names-stay-in-the-freed-journal.md).
   The bundled SQLite matters: after random writes to this schema, 3.40.1 kept bytes of up to 22 deleted or replaced rows in pages that it had rebuilt, and 3.55.0 of none.
 - **Every row is verified at the start.** A flipped bit in a table's name or in a key moves a row out of its range without any error from
   SQLite, and a lost exclusion publishes a file. So the start runs `integrity_check` and opens each seal. This doubles the time to load.

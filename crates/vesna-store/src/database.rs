@@ -1,10 +1,14 @@
 //! The state database: everything that the user has decided, as sealed rows in SQLite.
 //!
-//! SQLite serves only as a transactional map. It sees the name of each row's table, a keyed hash of
-//! its key, and sealed bytes. Deleted rows are overwritten, and the journal is a rollback journal,
+//! SQLite serves only as a transactional map. It sees the name of each row's table or group, a keyed
+//! hash of its key, and sealed bytes. Deleted rows are overwritten, and the journal is a rollback journal,
 //! since a write-ahead log would keep them. See `journal/state-database.md`.
 
 mod changeset;
+#[cfg(test)]
+mod group_tests;
+mod layout;
+mod migration;
 mod pages;
 mod reserve;
 mod row;
@@ -13,15 +17,18 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::changeset::{Changeset, Table};
+use self::migration::BATCH_ROW_COUNT;
 use self::row::Row;
 pub(crate) use self::salvage::Loss;
 pub use self::snapshot::{SealedSnapshot, Snapshot};
 use crate::directory::STATE;
-use crate::directory::database_file::SealedTable;
+use crate::directory::database_file::{DatabaseFile, GroupIndex, SealedTable};
 use crate::error::IoResultExt;
 use crate::{DataDirectory, Error};
 
@@ -56,6 +63,7 @@ impl DataDirectory {
             return Ok(());
         }
         self.check_open().add_context("write in", self.path())?;
+        self.ensure_group_index(&mut database)?;
         reserve::write_with_reserve(self.path(), || database.write_transaction(build_batches()))
     }
 
@@ -74,13 +82,19 @@ impl DataDirectory {
         key: &K,
     ) -> Result<Option<V>, Error> {
         let path = self.get_file_path(STATE);
-        let id = Row::encode_key(key, &path)?.compute_id(self.cipher());
-        let Some(sealed) = self.lock_database().read_row(table.name(), id)? else {
-            return Ok(None);
-        };
-        let (_, value): (K, V) =
-            Row::open(table.name(), &sealed, self.cipher(), &path)?.decode(&path)?;
-        Ok(Some(value))
+        let (name, key, cipher) = (table.name(), Row::encode_key(key, &path)?, self.cipher());
+        let (mut database, mut row) = (self.lock_database(), None::<(K, V)>);
+        for stored_name in layout::find_group(name, cipher).into_iter().chain([name]) {
+            let id = layout::compute_id(stored_name, name, &key, cipher);
+            database.read_rows(stored_name, [&id], |_, sealed| {
+                row = Some(layout::open_row(stored_name, sealed, cipher, &path)?.1.decode(&path)?);
+                Ok(())
+            })?;
+            if row.is_some() {
+                break;
+            }
+        }
+        Ok(row.map(|(_, value)| value))
     }
 
     /// Passes each row of `table` to `visit`, in no particular order. `visit` must not use the
@@ -91,11 +105,25 @@ impl DataDirectory {
         mut visit: impl FnMut(K, V),
     ) -> Result<(), Error> {
         let path = self.get_file_path(STATE);
-        self.lock_database().scan_tables(&[table.name()], |name, sealed| {
-            let (key, value) = Row::open(name, sealed, self.cipher(), &path)?.decode(&path)?;
-            visit(key, value);
-            Ok(())
-        })
+        let mut visit_row = |stored_name: &str, sealed: &[u8]| {
+            let (_, row) = layout::open_row(stored_name, sealed, self.cipher(), &path)?;
+            row.decode(&path).map(|(key, value)| visit(key, value))
+        };
+        let mut database = self.lock_database();
+        database.scan_tables(&[table.name()], |name, _, sealed| visit_row(name, sealed))?;
+        let Some(group) = layout::find_group(table.name(), self.cipher()) else { return Ok(()) };
+        self.ensure_group_index(&mut database)?;
+        let mut index = database.group_index.take().unwrap_or_default();
+        let (ids, mut stored_ids) = (index.entry(table.name().into()).or_default(), Vec::new());
+        let result = database.read_rows(group, &*ids, |id, sealed| {
+            stored_ids.push(id);
+            visit_row(group, sealed)
+        });
+        if result.is_ok() {
+            *ids = BTreeSet::from_iter(stored_ids);
+        }
+        database.group_index = Some(index);
+        result
     }
 
     /// Returns the rows of `table`, in no particular order.
@@ -110,21 +138,42 @@ impl DataDirectory {
 
     /// Fails if any row is damaged. A damaged name or ID would otherwise only hide its row.
     pub(crate) fn verify_database(&self) -> Result<(), Error> {
-        let path = self.get_file_path(STATE);
-        self.lock_database().check_and_scan(|name, id, sealed| {
-            if Row::open(name, sealed, self.cipher(), &path)?.compute_id(self.cipher()) != id {
-                return Err(Error::Damaged { path: path.clone() });
-            }
-            Ok(())
-        })
+        self.verify_and_index(&mut self.lock_database())
     }
 
-    /// Seals every row again for `target`.
+    fn ensure_group_index(&self, database: &mut DatabaseFile) -> Result<(), Error> {
+        let is_missing = self.cipher().master_key().is_some() && database.group_index.is_none();
+        if is_missing { self.verify_and_index(database) } else { Ok(()) }
+    }
+
+    fn verify_and_index(&self, database: &mut DatabaseFile) -> Result<(), Error> {
+        let (path, cipher) = (self.get_file_path(STATE), self.cipher());
+        let mut index = GroupIndex::new();
+        database.check_and_scan(|stored_name, id, sealed| {
+            let (name, row) = layout::open_row(stored_name, sealed, cipher, &path)?;
+            if layout::compute_id(stored_name, &name, &row, cipher) != id {
+                return Err(Error::Damaged { path: path.clone() });
+            }
+            if name != stored_name {
+                index.entry(name).or_default().insert(id);
+            }
+            Ok(())
+        })?;
+        database.group_index = Some(index);
+        Ok(())
+    }
+
+    /// Seals every row again for `target`, which nothing uses yet.
     pub(crate) fn copy_database(&self, target: &Self) -> Result<(), Error> {
         let path = self.get_file_path(STATE);
-        let mut changes = Changeset::default();
-        self.lock_database().check_and_scan(|name, _, sealed| {
-            changes.put_row(name, Row::open(name, sealed, self.cipher(), &path)?);
+        let (mut changes, mut row_count) = (Changeset::default(), 0);
+        self.lock_database().check_and_scan(|stored_name, _, sealed| {
+            let (name, row) = layout::open_row(stored_name, sealed, self.cipher(), &path)?;
+            changes.put_row(&name, row);
+            row_count += 1;
+            if row_count % BATCH_ROW_COUNT == 0 {
+                target.commit(std::mem::take(&mut changes))?;
+            }
             Ok(())
         })?;
         target.commit(changes)

@@ -181,6 +181,7 @@ impl DataDirectory {
         if wipe_markers::has_lost_state(path) {
             directory.mark_unrecorded_downloads()?;
         }
+        directory.move_rows_into_groups();
         directory.mark_mount_points();
         temporary::delete_recorded_files(path);
         staging::encrypt_old_partials(&directory);

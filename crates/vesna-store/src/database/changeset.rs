@@ -7,6 +7,7 @@ use std::path::Path;
 
 use serde::Serialize;
 
+use super::layout;
 use super::row::Row;
 use crate::Error;
 use crate::cipher::Cipher;
@@ -22,7 +23,7 @@ pub struct Table<K, V> {
 }
 
 impl<K, V> Table<K, V> {
-    /// Describes the table `name`, which is stored in plain text.
+    /// Describes the table `name`, which consists of letters, `_` and `-`.
     pub const fn new(name: &'static str) -> Self {
         Self { name, types: PhantomData }
     }
@@ -140,17 +141,27 @@ impl Changeset {
         }
         let mut tables = Vec::new();
         for (name, TableChanges { is_cleared, changes }) in self.tables {
-            let mut rows = BTreeMap::new();
+            let group = layout::find_group(&name, cipher);
+            let (mut rows, mut grouped_rows) = (BTreeMap::new(), BTreeMap::new());
             for change in changes {
-                match change {
-                    Change::Put(row) => {
-                        let sealed = row.seal(&name, cipher).add_context("encrypt", path)?;
-                        rows.insert(row.compute_id(cipher), Some(sealed))
+                let (Change::Put(row) | Change::Delete(row)) = &change;
+                let sealed = match (&change, group) {
+                    (Change::Delete(_), _) => None,
+                    (Change::Put(_), None) => Some(row.seal(&name, cipher)),
+                    (Change::Put(_), Some(group)) => {
+                        Some(layout::seal_in_group(group, &name, row, cipher))
                     }
-                    Change::Delete(row) => rows.insert(row.compute_id(cipher), None),
                 };
+                let mut sealed = sealed.transpose().add_context("encrypt", path)?;
+                if let Some(group) = group {
+                    let id = layout::compute_id(group, &name, row, cipher);
+                    grouped_rows.insert(id, sealed.take());
+                }
+                // With a group, this deletes the row that release 0.3.0 may have stored.
+                rows.insert(row.compute_id(cipher), sealed);
             }
-            tables.push(SealedTable { name, is_cleared, rows });
+            let group = group.map(|group| (group, grouped_rows));
+            tables.push(SealedTable { name, is_cleared, rows, group });
         }
         Ok(tables)
     }

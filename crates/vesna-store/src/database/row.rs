@@ -32,6 +32,14 @@ impl Row {
         Self::encode(key, &()).add_context("encode a key of", path)
     }
 
+    pub(super) fn from_text(text: &str) -> Self {
+        Self(text.to_owned())
+    }
+
+    pub(super) fn as_str(&self) -> &str {
+        &self.0
+    }
+
     pub(super) fn open(
         table_name: &str,
         sealed: &[u8],
@@ -75,6 +83,6 @@ impl Drop for Row {
     }
 }
 
-fn build_label(table_name: &str) -> String {
+pub(super) fn build_label(table_name: &str) -> String {
     format!("table {table_name}")
 }

@@ -7,9 +7,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use super::Changeset;
 use super::pages::{Item, PageReader, has_damaged_header};
-use super::row::Row;
+use super::{Changeset, layout};
 use crate::directory::database_file::{DatabaseFile, JOURNAL_FILE, RowId};
 use crate::directory::staging::STAGING;
 use crate::directory::{DAMAGED_STATE, STATE, build_file_path};
@@ -123,34 +122,39 @@ impl Salvager<'_> {
     }
 
     fn finish_row(&mut self) -> Result<(), Error> {
-        if let Some((name, _, sealed)) = self.current_row.take() {
-            self.copy_row(&String::from_utf8_lossy(&name), &sealed)?;
+        if let Some((name, id, sealed)) = self.current_row.take() {
+            self.copy_row(&String::from_utf8_lossy(&name), &id, &sealed)?;
         }
         self.has_gap |= std::mem::take(&mut self.has_gap_after_row);
         Ok(())
     }
 
     /// The seal names the table and has the key, so a damaged `stored_name` or ID costs nothing.
-    fn copy_row(&mut self, stored_name: &str, sealed: &[u8]) -> Result<(), Error> {
+    fn copy_row(&mut self, stored_name: &str, id: &[u8], sealed: &[u8]) -> Result<(), Error> {
         let (cipher, path) = (self.directory.cipher(), self.directory.path());
-        let mut names = [stored_name].into_iter().chain(self.known_tables.iter().copied());
-        let Some((name, row)) =
-            names.find_map(|name| Some((name, Row::open(name, sealed, cipher, path).ok()?)))
+        let known_names = layout::GROUPS.iter().chain(self.known_tables).copied();
+        let open_row = |name| Some((name, layout::open_row(name, sealed, cipher, path).ok()?));
+        let Some((name, (table_name, row))) =
+            [stored_name].into_iter().chain(known_names).find_map(open_row)
         else {
-            match self.known_tables.iter().find(|name| **name == stored_name) {
-                Some(name) => self.mark_tables(|other| other == *name),
-                None => self.has_gap = true,
+            let is_grouped = layout::GROUPS.contains(&stored_name);
+            let is_owner = |name: &str| {
+                name == stored_name || (is_grouped && layout::is_id_of_table(id, name, cipher))
+            };
+            match self.known_tables.iter().any(|name| is_owner(name)) {
+                true => self.mark_tables(is_owner),
+                false => self.has_gap = true,
             }
             return Ok(());
         };
-        let key = (name.to_owned(), row.compute_id(cipher));
+        let key = (name.to_owned(), layout::compute_id(name, &table_name, &row, cipher));
         // A page is in another one's place, or is older than its neighbours.
         if self.last_key.as_ref().is_some_and(|last_key| *last_key > key) {
             self.mark_all_tables();
         }
         self.close_gap(Some(name));
         self.last_key = Some(key);
-        self.changes.put_row(name, row);
+        self.changes.put_row(&table_name, row);
         self.batch_len += sealed.len();
         if self.batch_len >= BATCH_LEN {
             self.batch_len = 0;
@@ -163,7 +167,12 @@ impl Salvager<'_> {
     fn close_gap(&mut self, next_name: Option<&str>) {
         if std::mem::take(&mut self.has_gap) {
             let last_name = self.last_key.as_ref().map(|key| key.0.clone()).unwrap_or_default();
-            self.mark_tables(|name| *last_name <= *name && next_name.is_none_or(|it| name <= it));
+            let is_in_gap =
+                |name: &str| *last_name <= *name && next_name.is_none_or(|it| name <= it);
+            let cipher = self.directory.cipher();
+            self.mark_tables(|name| {
+                is_in_gap(name) || layout::find_group(name, cipher).is_some_and(is_in_gap)
+            });
         }
     }
 

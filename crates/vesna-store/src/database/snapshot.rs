@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::row::Row;
-use super::{Changeset, Table};
+use super::{Changeset, Table, layout};
 use crate::Error;
 use crate::directory::database_file::DatabaseFile;
 use crate::directory::{STATE, SealedMasterKey, StateReader, build_file_path};
@@ -17,6 +17,8 @@ use crate::directory::{STATE, SealedMasterKey, StateReader, build_file_path};
 pub struct SealedSnapshot {
     path: PathBuf,
     master_key: SealedMasterKey,
+    names: Vec<String>,
+    /// By their stored names. A group also has the rows of other tables than `names`.
     tables: BTreeMap<String, Vec<Vec<u8>>>,
 }
 
@@ -38,21 +40,25 @@ impl SealedSnapshot {
     ) -> Result<Self, Error> {
         let master_key = SealedMasterKey::read(directory)?;
         let mut tables = BTreeMap::<_, Vec<_>>::new();
-        database.scan_tables(names, |name, sealed| {
+        database.scan_tables(&layout::list_stored_names(names), |name, _, sealed| {
             tables.entry(name.to_owned()).or_default().push(sealed.to_vec());
             Ok(())
         })?;
-        Ok(Self { path: build_file_path(directory, STATE), master_key, tables })
+        let names = names.iter().map(|&name| name.to_owned()).collect();
+        Ok(Self { path: build_file_path(directory, STATE), master_key, names, tables })
     }
 
     /// Decrypts the tables. `passphrase` must be given if and only if the directory had one.
     pub fn open(&self, passphrase: Option<&str>) -> Result<Snapshot, Error> {
         let cipher = self.master_key.open(passphrase)?;
-        let mut tables = BTreeMap::new();
-        for (name, sealed_rows) in &self.tables {
-            let rows =
-                sealed_rows.iter().map(|sealed| Row::open(name, sealed, &cipher, &self.path));
-            tables.insert(name.clone(), rows.collect::<Result<_, _>>()?);
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        for (stored_name, sealed_rows) in &self.tables {
+            for sealed in sealed_rows {
+                let (name, row) = layout::open_row(stored_name, sealed, &cipher, &self.path)?;
+                if self.names.contains(&name) {
+                    tables.entry(name).or_default().push(row);
+                }
+            }
         }
         Ok(Snapshot(tables))
     }
@@ -67,10 +73,24 @@ impl StateReader {
             self.has_skipped_rows.set(self.has_skipped_rows.get() || result.is_err());
             self.filter_damage(result)
         };
-        filter_damage(DatabaseFile::new(self.path()).scan_tables(names, |name, sealed| {
-            let row = Row::open(name, sealed, self.cipher(), &path);
-            filter_damage(row.map(|row| tables.entry(name.to_owned()).or_default().push(row)))
-        }))?;
+        let stored_names = layout::list_stored_names(names);
+        filter_damage(DatabaseFile::new(self.path()).scan_tables(
+            &stored_names,
+            |name, id, sealed| {
+                let is_owner =
+                    |table_name: &&str| layout::is_id_of_table(&id, table_name, self.cipher());
+                match layout::open_row(name, sealed, self.cipher(), &path) {
+                    Ok((name, row)) if names.contains(&&*name) => {
+                        tables.entry(name).or_default().push(row)
+                    }
+                    Err(error) if names.contains(&name) || names.iter().any(is_owner) => {
+                        filter_damage(Err(error))?
+                    }
+                    _ => {}
+                }
+                Ok(())
+            },
+        ))?;
         Ok(Snapshot(tables))
     }
 }

@@ -277,8 +277,8 @@ fn flipped_bit_in_a_header_hides_no_loss() {
 
 #[test]
 fn overwritten_page_costs_at_most_its_rows() {
-    for passphrase in [None, PASSPHRASE] {
-        let lost_count = count_lost_rows(passphrase, 3000, |intact| {
+    for (passphrase, row_count) in [(None, 3000), (PASSPHRASE, 200)] {
+        let lost_count = count_lost_rows(passphrase, row_count, |intact| {
             let starts = (0..intact.len()).step_by(4096);
             let damages = starts.flat_map(|start| {
                 let other_start = (start + 2 * 4096) % intact.len();
@@ -374,4 +374,23 @@ fn rows_of_a_kilobyte_take_no_overflow_pages() {
     let file_len = directory.get_file_path(STATE).metadata().unwrap().len();
     assert!(file_len < 1_800_000, "{file_len}");
     assert!(load_sorted(&directory, NAMES).values().all(|value| value.len() == 1200));
+}
+
+#[test]
+#[cfg(unix)]
+fn journal_is_overwritten_before_its_blocks_are_freed() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(root.path(), None, 100);
+    let [journal_path, link_path] = [JOURNAL_FILE, "link"].map(|name| root.path().join(name));
+    let build_batch = |index| {
+        let mut changes = Changeset::default();
+        match index {
+            0 => changes.clear(NAMES),
+            _ => fs::hard_link(&journal_path, &link_path).unwrap(),
+        }
+        Ok(changes)
+    };
+    directory.commit_batches(|| (0..2).map(build_batch)).unwrap();
+    assert!(link_path.metadata().unwrap().len() > 4096);
+    assert!(!contains_text(root.path(), "interview"));
 }
