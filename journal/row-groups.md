@@ -28,4 +28,12 @@ Only the last was built.
 ## Cost
 
 An encrypted row takes at least 928 bytes on disk instead of 65 to 700, and about 25 bytes of memory. A backup decrypts the whole group for each read. A lost *page* of an encrypted
-database may have held any table, so it has the strictest [effect](damaged-rows.md). The time of a start with a million files was not measured again.
+database may have held any table, so it has the strictest [effect](damaged-rows.md).
+
+One run each, with 20,000 shared files and a passphrase, in debug builds on 32 cores at a load average of about 70. A million files were not measured.
+
+| | Start | `state.vesna` |
+| --- | --- | --- |
+| 0.3.0 | 1.4 s | 5.8 MB |
+| The start that moves the rows | 9.2 s | 23.2 MB |
+| The next start | 2.2 s | 23.2 MB |
