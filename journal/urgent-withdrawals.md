@@ -12,7 +12,7 @@ was not confirmed early, but a crash undid it, and a custodian heard nothing mea
 | Save the path in a document, and repeat the withdrawal at the next start | Chosen. It needs no lock of the database. |
 | Roll the acceptance back, and repeat it after the withdrawal | Chosen too, above 1,024 rows. To the acceptance, that is a withdrawal during its hashing. |
 
-An acceptance that is already stored cannot be rolled back, so a withdrawal still waits while its files enter the index.
+An acceptance that is already stored cannot be rolled back, so a withdrawal still waits while its files enter the index. [The custodian hides the file meanwhile](bugs/withdrawal-waits-for-a-stored-acceptance.md).
 
 ## Behind the hashing of its file
 

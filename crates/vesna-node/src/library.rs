@@ -82,7 +82,10 @@ impl Library {
         let (sender, receiver) = mpsc::channel();
         let library = context.protocol.storage().library().clone();
         let suspended_path = path.clone();
-        self.suspensions.submit((), move || _ = sender.send(library.suspend_path(&suspended_path)));
+        self.suspensions.submit((), move || {
+            let _ = sender.send(library.suspend_path(&suspended_path));
+            library.announce_suspension();
+        });
         self.run_command(context, responder, move |library| {
             let suspension = receiver.recv();
             let result = library.remove_displayed_path(&path);

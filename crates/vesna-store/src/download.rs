@@ -67,6 +67,8 @@ pub(crate) struct DownloadStore {
     /// When a check has last searched for all missing downloads.
     searched_at: Option<Instant>,
     jobs: Arc<JobQueue<ContentHash>>,
+    /// The saves from removable disks, so that one that hangs leaves `jobs` their threads.
+    imports: Arc<JobQueue<ContentHash>>,
     /// The batch that the next removal joins.
     open_removals: Option<Arc<RemovalBatch>>,
     flusher: Flusher,
@@ -101,6 +103,7 @@ impl DownloadStore {
             renames: JobQueue::new("rename", MAX_THREAD_COUNT),
             searched_at: None,
             jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
+            imports: JobQueue::new("import", MAX_THREAD_COUNT).into(),
             open_removals: None,
             flusher,
         })
@@ -226,7 +229,7 @@ impl DownloadStore {
     pub(crate) fn publish(&mut self, mut target: Target, size: u64) {
         target.output_path.get_or_insert_with(|| self.download_directory.clone());
         let hash = target.hash;
-        self.submit_job(hash, move |operations| {
+        let save_file = move |operations: &Operations| {
             let id = target.id;
             let result = match operations.open_collection(&target, size) {
                 Ok(Some((collection, content, vacant_directory))) => {
@@ -244,7 +247,13 @@ impl DownloadStore {
                 let _ = PartialPaths::new(&operations.directory, &hash).flush_files();
             }
             operations.report(DownloadEvent::Published { id, result });
-        });
+        };
+        if self.is_importing(&hash) {
+            let (imports, operations) = (self.imports.clone(), self.operations.clone());
+            self.submit_job(hash, move |_| imports.submit(hash, move || save_file(&operations)));
+        } else {
+            self.submit_job(hash, save_file);
+        }
         self.writer.submit(move |partials| partials.reserve_copy_space(hash, size));
     }
 
@@ -303,6 +312,7 @@ impl Drop for DownloadStore {
         self.checks.wait_until_idle();
         self.renames.wait_until_idle();
         self.jobs.wait_until_idle();
+        self.imports.wait_until_idle();
     }
 }
 

@@ -101,3 +101,33 @@ test_import_that_was_unplugged_names_its_file_and_is_completed() {
     start_node listener
     expect_import
 }
+
+test_stick_that_hangs_blocks_no_other_download_and_no_wipe() {
+    mkdir series stick
+    for number in {100..299}; do head --bytes 200K /dev/urandom >"series/$number.mp3"; done
+    sign_series
+    run_quietly listener friend accept source "$(run_command source friend invite listener 2>/dev/null)"
+    wait_until run_quietly source entry add listener
+    truncate --size 100M stick.image && mkfs.exfat stick.image >/dev/null
+    local device driver_pid is_completed=true
+    device=$(losetup --find --show stick.image)
+    mount.exfat-fuse -d "$device" stick >/dev/null 2>&1 &
+    driver_pid=$!
+    wait_until mountpoint --quiet stick
+    losetup --detach "$device"
+    run_quietly source collection export "$link" stick || fail "export: $(<output)"
+    run_quietly listener collection import stick --output imported &
+    wait_until compgen -G 'imported/*/*.mp3' >/dev/null
+    # A process that waits for a suspended driver cannot be killed, so nothing may exit here.
+    kill -STOP $driver_pid
+    timeout 100 "$binary" --data-dir listener/data get "$hash" --output a.ogg >/dev/null 2>&1 || is_completed=false
+    curl --silent --noproxy '*' --max-time 100 --data '{}' --output output \
+        --header "Authorization: Bearer $(grep -oP '"token":"\K\w+' listener/data/api.json)" \
+        "http://$(grep -oP '"address":"\K[^"]+' listener/data/api.json)/api/wipe" || true
+    local remaining_names
+    remaining_names=$(ls -A listener/data 2>/dev/null) || true
+    kill -CONT $driver_pid
+    umount --lazy stick
+    $is_completed || fail "the other download waits for the stick"
+    [[ -z $remaining_names ]] || fail "the wipe has left $remaining_names"
+}

@@ -72,6 +72,8 @@ struct State {
     queue: VecDeque<(u64, Command)>,
     /// Whether a command has begun its commit, and is not in `queue` yet.
     is_committing: bool,
+    /// How many contents that command accepts.
+    accepted_count: usize,
 }
 
 impl CommandLog {
@@ -83,7 +85,13 @@ impl CommandLog {
         let mut commands = directory.load_rows(COMMANDS)?;
         commands.sort_by_key(|&(number, _)| number);
         let next_number = commands.last().map_or(0, |(number, _)| number + 1);
-        let state = State { is_enabled, next_number, queue: commands.into(), is_committing: false };
+        let state = State {
+            is_enabled,
+            next_number,
+            queue: commands.into(),
+            is_committing: false,
+            accepted_count: 0,
+        };
         Ok(Self { state: Mutex::new(state), events })
     }
 
@@ -93,6 +101,13 @@ impl CommandLog {
 
     pub(super) fn enable(&self) {
         self.state.lock().is_enabled = true;
+    }
+
+    /// Returns whether a command that accepts files has begun its commit, and has not taken effect,
+    /// and every earlier one was taken.
+    pub(super) fn is_accepting(&self) -> bool {
+        let state = self.state.lock();
+        state.is_committing && state.accepted_count > 0 && state.queue.is_empty()
     }
 
     /// Returns whether every command that has changed the library was taken.
@@ -112,6 +127,7 @@ impl CommandListener for CommandLog {
         let mut state = self.state.lock();
         if state.is_enabled {
             state.is_committing = true;
+            state.accepted_count = effect.accepted.len();
             let command = Command::from(effect);
             if command != Command::default() {
                 changes.put(COMMANDS, &state.next_number, &command);

@@ -21,6 +21,8 @@ pub(super) struct Feed {
     collections_revision: Option<u64>,
     /// The files without entries that are to be hidden, even if they are pinned.
     pub(super) excluded_hashes: HashSet<ContentHash>,
+    /// The files that are hidden while their withdrawal waits for an acceptance.
+    pub(super) suspended_hashes: HashSet<ContentHash>,
     /// The old versions of the edits that the command which is being applied has accepted.
     pub(super) replaced_hashes: HashSet<ContentHash>,
     /// The numbers of the applied commands whose rows are not erased yet.
@@ -75,7 +77,7 @@ impl DepositStore {
 
     /// Tells `depositor` what has changed in the library. It is cheap if nothing has.
     pub fn update_depositor(&mut self, depositor: &mut Depositor) {
-        if !self.commands.is_enabled() {
+        if !self.commands.is_enabled() || self.hide_suspended_files(depositor) {
             return;
         }
         self.apply_library_changes(depositor);
@@ -90,6 +92,28 @@ impl DepositStore {
             self.adoption.removals.clear();
             self.erase_applied_commands(depositor);
         }
+    }
+
+    /// Hides the files of each withdrawal that waits for an acceptance, which may take a minute.
+    /// Returns whether one does: the manifest is then sent without that acceptance's files.
+    fn hide_suspended_files(&mut self, depositor: &mut Depositor) -> bool {
+        let is_accepting = self.commands.is_accepting();
+        if !is_accepting && self.feed.suspended_hashes.is_empty() {
+            return false;
+        }
+        let Some(mut hashes) = self.sources.library.list_suspended_hashes() else {
+            let hashes = Vec::from_iter(std::mem::take(&mut self.feed.suspended_hashes));
+            if !hashes.is_empty() {
+                self.apply_library_changes(depositor);
+                depositor.update_files(self, &hashes);
+            }
+            return false;
+        };
+        hashes.retain(|&hash| self.feed.suspended_hashes.insert(hash));
+        if !hashes.is_empty() {
+            depositor.update_files(self, &hashes);
+        }
+        is_accepting
     }
 
     fn apply_library_changes(&mut self, depositor: &mut Depositor) {

@@ -94,6 +94,7 @@ impl DepositorStorage for DepositStore {
         }
         let Some(entry) = entry else { return self.look_up_unlisted_file(hash, location) };
         match entry.state {
+            _ if self.feed.suspended_hashes.contains(hash) => LibraryState::Excluded,
             EntryState::Offered => LibraryState::Offered(LibraryFile {
                 location: Location::encode(&entry.path, [&entry.file]),
                 file: entry.file,

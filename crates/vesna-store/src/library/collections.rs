@@ -256,8 +256,16 @@ impl Library {
         (self.get_offerings().iter())
             .flat_map(|offering| offering.files.iter().map(move |served| (offering, served)))
             .filter(|(offering, served)| is_match(served) && self.is_offered(offering))
+            .filter(|(offering, _)| !self.is_list_suspended(offering))
             .map(|(_, served)| convert(served))
             .collect()
+    }
+
+    /// Returns whether `offering` names a file whose withdrawal waits for another command.
+    fn is_list_suspended(&self, offering: &Offering) -> bool {
+        let hashes = offering.members().iter().map(|member| member.hash);
+        offering.is_own()
+            && offering.path().is_some_and(|root| self.has_suspended_content(root, hashes))
     }
 
     fn describe_collection(&self, offering: &Offering) -> Option<OwnCollection> {

@@ -10,9 +10,10 @@ use std::thread;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
 use walkdir::{DirEntry, WalkDir};
 
-use super::file_table::SuspendedPath;
+use super::file_table::{Slot, SuspendedPath};
 use super::{Library, markers};
 use crate::Error;
 
@@ -112,6 +113,41 @@ impl Library {
         if !self.has_unsaved_withdrawal() {
             marked_targets.iter().for_each(|it| markers::delete_marker(self.directory.path(), it));
         }
+    }
+
+    /// Returns the contents that the waiting withdrawals will end the offer of, or `None` if no
+    /// withdrawal is waiting or running.
+    pub(crate) fn list_suspended_hashes(&self) -> Option<Vec<ContentHash>> {
+        let suspended_paths = self.table.read().suspended_paths.clone();
+        let is_covered =
+            |slot: &Slot| suspended_paths.iter().any(|own| slot.path().starts_with(&own.root));
+        let hashes = suspended_paths.iter().flat_map(|suspended| {
+            self.iter_table(Some(&suspended.root), move |table, slot| {
+                let hash = slot.facts.entry?.hash;
+                (suspended.covers_copies || table.find_entries(&hash).all(is_covered))
+                    .then_some(hash)
+            })
+        });
+        (!suspended_paths.is_empty()).then(|| hashes.collect())
+    }
+
+    /// Returns whether a withdrawal at, above or below `root` is waiting for one of `hashes`.
+    pub(super) fn has_suspended_content(
+        &self,
+        root: &Path,
+        mut hashes: impl Iterator<Item = ContentHash>,
+    ) -> bool {
+        let table = self.table.read();
+        let paths = table.suspended_paths.iter().map(|suspended| &suspended.root);
+        let paths =
+            Vec::from_iter(paths.filter(|path| path.starts_with(root) || root.starts_with(path)));
+        let is_covered = |slot: &Slot| paths.iter().any(|path| slot.path().starts_with(path));
+        !paths.is_empty() && hashes.any(|hash| table.find_entries(&hash).any(is_covered))
+    }
+
+    /// Has the deposit look at a new suspension, which changes no revision.
+    pub fn announce_suspension(&self) {
+        self.events.push(crate::Event::LibraryChanged);
     }
 
     /// Returns whether a withdrawal waits for its transaction, or is running.

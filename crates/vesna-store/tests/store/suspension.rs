@@ -5,8 +5,8 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use parking_lot::Mutex;
-use vesna_deposit::ManifestSecret;
-use vesna_proto::{ReadError, Storage};
+use vesna_deposit::{CustodianLink, DepositKey, ManifestSecret};
+use vesna_proto::{LinkId, ReadError, Storage};
 use vesna_store::{Changeset, CommandEffect, CommandListener, ShareOptions};
 
 use crate::fixture::Fixture;
@@ -59,6 +59,53 @@ fn suspension_applies_during_and_after_the_transaction_of_another_command() {
     assert_eq!((removal.file_count, removal.withdrawn_copy_count), (2, 1));
     drop(suspension);
     assert_only_other_is_offered(&mut fixture);
+}
+
+#[test]
+fn suspension_reaches_the_deposit_and_the_collections_during_an_acceptance() {
+    for has_custodian in [false, true] {
+        let mut fixture = Fixture::new();
+        let [old, other] =
+            ["old", "other"].map(|name| fixture.write_recording(&format!("share/{name}.ogg"), 100));
+        fixture.index_share("share");
+        let (library, share) = (fixture.library().clone(), fixture.get_path("share"));
+        let list = library.create_collection(&share, None, true).unwrap();
+        let (mut store, mut deposits) =
+            fixture.store.open_deposits(ManifestSecret([1; 32]), [2; 32]).unwrap();
+        let depositor = &mut deposits.depositor;
+        if has_custodian {
+            store.follow_library();
+            store.update_depositor(depositor);
+            let custodian = CustodianLink::new(LinkId::from_bytes([1; 6]), DepositKey([3; 32]));
+            depositor.set_custodian(&mut store, Some(custodian)).unwrap();
+        }
+        fixture.write_recording("share/new.ogg", 100);
+        let ((blocked_sender, blocked), (resume_sender, resumed)) =
+            (mpsc::channel(), mpsc::channel());
+        let listener = Arc::new(BlockingListener(Mutex::new(Some((blocked_sender, resumed)))));
+        let weak_listener = Arc::downgrade(&listener);
+        library.add_listener(weak_listener);
+        let command = thread::spawn(move || library.add_share(&share, ShareOptions::default()));
+        blocked.recv().unwrap();
+
+        let is_list_served = |fixture: &mut Fixture| {
+            fixture.store.find_by_locator(&list.hash.to_locator()).is_some()
+        };
+        assert_eq!(is_list_served(&mut fixture), !has_custodian);
+        let suspension = fixture.library().suspend_path(&fixture.get_path("share/old.ogg"));
+        assert!(!is_list_served(&mut fixture));
+        store.update_depositor(depositor);
+        assert_eq!(store.is_excluded(depositor, &old.info.hash), has_custodian);
+        assert!(store.is_offered(&other.info.hash));
+
+        drop(resume_sender);
+        command.join().unwrap().unwrap();
+        store.update_depositor(depositor);
+        assert_eq!(store.is_excluded(depositor, &old.info.hash), has_custodian);
+        drop(suspension);
+        store.update_depositor(depositor);
+        assert!(store.is_offered(&old.info.hash));
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
-use vesna_node::{ContentLink, Link, LinkError};
+use vesna_node::{ContentLink, Download, Link, LinkError};
 use vesna_store::{COLLECTION_MAGIC, COLLECTION_SUFFIX};
 
 use super::output::{Format, StdoutClosed, print_notice, prompt_link, read_input, write_stdout};
@@ -49,16 +49,29 @@ pub(super) fn run_listen(
         None => parse_link(&read_input(MAX_INPUT_LEN)?)?,
     };
     let item = DownloadItem { hash: hash.to_string(), name, ..DownloadItem::default() };
-    let _: PlaybackStart = client.post("playback", &item)?;
+    let PlaybackStart { download } = client.post("playback", &item)?;
     let path = format!("content/stream/{hash}");
     if arguments.url {
         let url = client.create_content_url(&path)?;
         return format.print_result(&json!({ "url": url }), &url);
     }
 
-    let file = RemoteFile::open(client, path)?;
-    let prefix = file.read_bytes(0..file.size.min(COLLECTION_MAGIC.len() as u64))?;
-    ensure!(prefix[..] != COLLECTION_MAGIC[..], "{COLLECTION_MESSAGE}, which are being downloaded");
+    let read_prefix = || {
+        let file = RemoteFile::open(client, path)?;
+        let prefix = file.read_bytes(0..file.size.min(COLLECTION_MAGIC.len() as u64))?;
+        anyhow::Ok((file, prefix))
+    };
+    let result = read_prefix();
+    let is_collection = match (&result, download) {
+        (Ok((_, prefix)), _) => prefix[..] == COLLECTION_MAGIC[..],
+        // The node has no stream of a collection that it has opened meanwhile.
+        (Err(_), download) => download.is_some_and(|Download { id, .. }| {
+            let download = client.get::<Download>(&format!("downloads/{id}"));
+            download.is_ok_and(|download| download.collection.is_some())
+        }),
+    };
+    ensure!(!is_collection, "{COLLECTION_MESSAGE}, which are being downloaded");
+    let (file, _) = result?;
     let write_block = |block: &[u8]| {
         write_stdout(block)?;
         // A failure is a closed pipe, or is reported by the next write.
