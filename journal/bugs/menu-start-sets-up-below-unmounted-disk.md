@@ -13,6 +13,8 @@ is changed.
 program on the system's disk. A login entry is such a record, but refusing because of it would leave a user who has deleted the directory
 by hand with a menu entry that does nothing.
 
+The stored mount point that protects the download directory cannot help here: it would be on the absent disk.
+
 **Cost.** The refusal shows only in a terminal. Below an outdated line of `/etc/fstab`, the first set-up needs `vesna init`.
 
 **Test.** `start_refuses_a_set_up_below_a_listed_mount_point` in tests/disk, and

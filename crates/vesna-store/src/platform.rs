@@ -223,6 +223,20 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "known issue: the other file is lost")]
+    fn known_issue_plain_rename_replaces_a_file_that_appears_after_the_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let [source, destination] = ["a", "b"].map(|name| directory.path().join(name));
+        fs::write(&source, "download").unwrap();
+        let _ = run_if_absent(&destination, || {
+            fs::write(&destination, "another program's")?;
+            fs::rename(&source, &destination)
+        });
+        let is_kept = fs::read_to_string(destination).unwrap() == "another program's";
+        assert!(is_kept, "known issue: the other file is lost");
+    }
+
+    #[test]
     fn neither_way_of_renaming_replaces_a_file() {
         for rename in [rename_without_replacing, rename_if_absent] {
             let directory = tempfile::tempdir().unwrap();

@@ -87,17 +87,16 @@ fn start_of_a_playback_makes_a_prefetched_episode_an_ordinary_download() {
     assert!(download.id == file.id && !download.is_prefetched, "{download:?}");
 }
 
-#[cfg(target_os = "linux")]
-#[test]
-fn prefetched_episode_that_another_program_has_read_is_kept() {
+/// Returns whether a prefetched episode outlasts its successor, after a read that advances its access
+/// time by `offset_s`.
+fn is_read_episode_kept(offset_s: u64) -> bool {
     let (listener, publisher, link) = start_programme(&["1.mp3"]);
     listener.add_follow(link.clone(), Some(1)).wait().unwrap();
     probe_until(&listener, &link, 1);
     prefetch_until(&listener, &link, &["1.mp3"]);
-    // A read sets this time, unless the file system is mounted with `noatime`.
     let file = fs::File::open(listener.resolve_path("downloads/News/1.mp3")).unwrap();
     let read_time =
-        file.metadata().unwrap().modified().unwrap() + std::time::Duration::from_secs(1);
+        file.metadata().unwrap().modified().unwrap() + std::time::Duration::from_secs(offset_s);
     file.set_times(fs::FileTimes::new().set_accessed(read_time)).unwrap();
 
     publish_episodes(&publisher, &["2.mp3"]);
@@ -108,7 +107,19 @@ fn prefetched_episode_that_another_program_has_read_is_kept() {
     });
     listener.prefetch_episodes(link).wait().unwrap();
     let files = list_files(&listener);
-    assert!(files.len() == 2 && !files[0].is_prefetched, "{files:?}");
+    files.len() == 2 && !files[0].is_prefetched
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn prefetched_episode_that_another_program_has_read_is_kept() {
+    assert!(is_read_episode_kept(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the episode is not kept")]
+fn known_issue_episode_that_was_read_without_an_access_time_is_deleted() {
+    assert!(is_read_episode_kept(0), "known issue: the episode is not kept");
 }
 
 #[test]

@@ -103,11 +103,14 @@ impl CommandLog {
         self.state.lock().is_enabled = true;
     }
 
-    /// Returns whether a command that accepts files has begun its commit, and has not taken effect,
-    /// and every earlier one was taken.
+    /// Returns whether a command that accepts files has begun its commit, and has not taken effect.
     pub(super) fn is_accepting(&self) -> bool {
         let state = self.state.lock();
-        state.is_committing && state.accepted_count > 0 && state.queue.is_empty()
+        state.is_committing && state.accepted_count > 0
+    }
+
+    pub(super) fn has_queued_command(&self) -> bool {
+        !self.state.lock().queue.is_empty()
     }
 
     /// Returns whether every command that has changed the library was taken.

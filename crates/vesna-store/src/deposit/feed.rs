@@ -95,7 +95,7 @@ impl DepositStore {
     }
 
     /// Hides the files of each withdrawal that waits for an acceptance, which may take a minute.
-    /// Returns whether one does: the manifest is then sent without that acceptance's files.
+    /// Returns whether no earlier command waits too: the manifest is then sent without that acceptance's files.
     fn hide_suspended_files(&mut self, depositor: &mut Depositor) -> bool {
         let is_accepting = self.commands.is_accepting();
         if !is_accepting && self.feed.suspended_hashes.is_empty() {
@@ -113,7 +113,7 @@ impl DepositStore {
         if !hashes.is_empty() {
             depositor.update_files(self, &hashes);
         }
-        is_accepting
+        is_accepting && !self.commands.has_queued_command()
     }
 
     fn apply_library_changes(&mut self, depositor: &mut Depositor) {

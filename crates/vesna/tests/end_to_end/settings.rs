@@ -145,3 +145,16 @@ fn path_that_was_copied_with_quotes_is_accepted() {
     let download: Value = connect_client(&node).post("downloads", &request).unwrap();
     assert_eq!(download["path"], json!(path));
 }
+
+#[cfg(unix)]
+#[test]
+#[should_panic(expected = "known issue: a second data directory")]
+fn known_issue_start_offers_a_set_up_below_an_unmounted_disk() {
+    let node = TestNode::new();
+    node.init(&[]);
+    fs::rename(node.resolve_path("data"), node.resolve_path("absent")).unwrap();
+    node.build_command(&["start"]).env("BROWSER", "true").status().unwrap();
+    let has_second_directory = node.resolve_path("data").exists();
+    node.build_command(&["stop"]).output().unwrap();
+    assert!(!has_second_directory, "known issue: a second data directory was created");
+}

@@ -221,3 +221,10 @@ fn wipe_deletes_the_downloads_once_that_is_confirmed() {
         assert!(!listener.resolve_path("data").exists(), "is_started = {is_started}");
     }
 }
+
+#[test]
+#[should_panic(expected = "may be your own file")]
+fn known_issue_wipe_keeps_the_downloads_of_an_early_release() {
+    let Fixture { listener, .. } = &Fixture::extract();
+    listener.expect_success(&[&["wipe", "--yes", "--downloads"], PASSPHRASE_OPTIONS].concat());
+}

@@ -267,3 +267,24 @@ fn wipe_deletes_a_download_in_the_trash_and_keeps_a_copy_there() {
         assert_eq!(Vec::from_iter(entries.map(|entry| entry.unwrap().file_name())), [expected]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the download remains")]
+fn known_issue_wipe_during_the_start_of_an_encrypted_node_deletes_no_download() {
+    let (node, _) = create_node_with_passphrase_pipe();
+    let mut process = node.build_command(&["run"]).args(PASSPHRASE).spawn().unwrap();
+    wait_until(|| Endpoint::read(&node.resolve_path("data")).is_ok());
+    expect_incomplete_wipe(&node, "no download is deleted");
+    process.wait().unwrap();
+    assert_eq!(list_saved_names(&node), [""; 0], "known issue: the download remains");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the download remains")]
+fn known_issue_wipe_leaves_a_moved_download() {
+    let [node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    fs::rename(node.resolve_path("saved/a.mp3"), node.resolve_path("a.mp3")).unwrap();
+    node.build_command(&WIPE).output().unwrap();
+    assert!(!node.resolve_path("a.mp3").exists(), "known issue: the download remains");
+}
