@@ -11,4 +11,4 @@ cannot tell the right one, and late is safer than early.
 
 **Cost.** None. `18:00`, `in 2h` and an RFC 3339 timestamp, which a script may have computed, are checked as before.
 
-**Test.** `programmes::time_with_a_full_date_needs_no_online_friend`.
+**Test.** `programmes::time_with_a_full_date_needs_no_online_friend`, `programmes::known_issue_slow_clock_of_a_sole_friend_delays_an_episode`.

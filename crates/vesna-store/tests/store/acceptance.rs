@@ -553,8 +553,8 @@ fn command_leaves_out_a_file_that_a_copy_extends_without_keeping_it_open() {
     let acceptance = std::thread::scope(|scope| {
         scope.spawn(|| {
             for size in (4_000_001..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                std::thread::sleep(Duration::from_millis(700));
                 fs::File::options().write(true).open(&path).unwrap().set_len(size).unwrap();
-                std::thread::sleep(Duration::from_millis(300));
             }
         });
         let result =
@@ -596,4 +596,27 @@ fn withdrawal_of_a_renamed_directory_covers_the_files_that_were_deleted_from_it(
         let actual = [pinned, other].map(|hash| fixture.library().is_content_withdrawn(&hash));
         assert_eq!(actual, [true, false], "{is_accepted} {target}");
     }
+}
+
+#[test]
+fn unfinished_withdrawal_spares_a_file_that_was_named_since() {
+    let mut fixture = Fixture::new();
+    fixture.index_share("share");
+    for name in ["named.ogg", "other.ogg"] {
+        fixture.write_recording(&format!("share/private/{name}"), 100);
+    }
+    fixture.remove_share("share/private");
+    fixture.index_share("share/private/named.ogg");
+    // This row is what a stop during the hashing leaves.
+    let root = vesna_store::library_state::EntryPath(fixture.get_path("share/private"));
+    let mut fixture = fixture.restart_and_scan(|home| {
+        let mut changes = vesna_store::Changeset::default();
+        changes.put(vesna_store::library_state::UNREAD_WITHDRAWALS, &root, &());
+        vesna_store::DataDirectory::open(&home.join("data"), None)
+            .unwrap()
+            .commit(changes)
+            .unwrap();
+    });
+    fixture.index_share("share");
+    assert_eq!(fixture.list_names(), ["named.ogg"]);
 }

@@ -288,3 +288,17 @@ fn link_has_the_working_key_once_the_root_key_is_revoked() {
     let link = get_stable_link(&publish_episode(&publisher, "2.mp3"));
     assert_eq!(show_files(&listener, &link).len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "the episode waits for the friend's clock")]
+fn known_issue_slow_clock_of_a_sole_friend_delays_an_episode() {
+    let [mut publisher, _friend] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    publisher.write_file(SECOND_PATH, b"second");
+    publisher.expect_success(&["publish", SECOND_PATH, "--at", "in 2h"]);
+    // A day passes, and the friend's clock stays behind.
+    restart_after_days(&mut publisher, 1);
+    publisher.wait_for_friends();
+    publisher.wait_for_indexing();
+    assert!(list_stages(&publisher) != ["unconfirmed"], "the episode waits for the friend's clock");
+}

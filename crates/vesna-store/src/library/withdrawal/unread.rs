@@ -84,10 +84,11 @@ impl Library {
             queue.roots.insert(root.clone());
             queue.files.push((root, path));
         }
-        // A later command may have named the path again.
-        queue.files.retain(|(root, _)| rules.is_withdrawn(root));
         let deadline = Instant::now() + STEP_DURATION;
         let files = std::iter::from_fn(|| queue.files.pop_if(|_| Instant::now() < deadline));
+        // A later command may have named the root again, or a path below it.
+        let files = files
+            .filter(|(root, path)| rules.is_withdrawn(root) && rules.find_share(path).is_none());
         self.exclude_unread_files(files, || self.schedule.is_stopping());
         self.maintain_collections();
         if !queue.files.is_empty() || self.schedule.is_stopping() {
