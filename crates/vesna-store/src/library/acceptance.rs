@@ -247,10 +247,14 @@ impl Library {
     pub(super) fn index_path(&self, root: &Path, progress: &Progress<'_>) -> Result<(), Error> {
         self.scan_paths(Some(&[root.to_owned()]));
         let (mut unread_paths, mut current_count) = (Vec::new(), 0);
-        let mut settling_time = Duration::ZERO;
+        let (mut settling_time, mut recent_files) = (Duration::ZERO, HashMap::new());
         let slots = self.iter_slots(Some(root), |slot| match &slot.facts.observation {
             Observation::Unread(file) => {
-                settling_time = settling_time.max(compute_settling_time(file.stat));
+                let remaining_time = compute_settling_time(file.stat);
+                if !remaining_time.is_zero() {
+                    settling_time = settling_time.max(remaining_time);
+                    recent_files.insert(slot.path.clone(), file.stat.state());
+                }
                 Some(Some(slot.path.clone()))
             }
             Observation::Current => Some(None),
@@ -266,8 +270,12 @@ impl Library {
             progress.indexed_file_count = current_count;
             progress.total_file_count = current_count + unread_paths.len() as u64;
         });
-        // A file that changes meanwhile is left out as being written.
         std::thread::sleep(settling_time);
+        // A file that has changed meanwhile stays unread, even if a scan has seen its new state.
+        unread_paths.retain(|path| {
+            let read_state = || FileStat::read(Path::new(path)).map(|stat| stat.state());
+            recent_files.get(path).is_none_or(|state| read_state() == Some(*state))
+        });
         self.read_files(unread_paths, progress);
         if self.schedule.is_stopping() {
             return Err(Error::ShareIsIndexing { path: root.to_owned() });

@@ -253,7 +253,7 @@ impl DepositSequence {
     fn restart_without_the_disk(&mut self) {
         self.history.push("unmount".into());
         let [path, absent_path] = ["radio", "absent"].map(|name| self.publisher.resolve_path(name));
-        self.restart_publisher(|_| fs::rename(&path, &absent_path).unwrap());
+        self.restart_publisher(|sequence| sequence.publisher.unplug_disk("radio", "absent"));
         self.publisher.wait_for_indexing();
         self.wait_for_agreement();
         fs::rename(absent_path, path).unwrap();
