@@ -9,7 +9,11 @@
 **Fix.** When a file appears under its old name in another directory, and its old directory is gone, the library records the move for as long as entries remain there. A
 withdrawal covers those former paths.
 
-**Cost.** Moving a file out of a directory and deleting the rest counts as a rename. A directory of which no file is left cannot be recognized, and `share remove` still
-reports the remaining pins.
+**What failed.** The first form also took one file that was moved out of a deleted directory for a rename, and so hid only copies, which
+`deposit_origins::removal_of_another_directory_keeps_the_files_of_a_deleted_directory_served` forbids. A moved file has a change time that is not before its new
+directory's, and a file in a renamed directory has an earlier one.
+
+**Cost.** On Windows, or if that directory changes again before the file is accepted, such a move counts as a rename. A directory of which no file is left cannot be
+recognized, and `share remove` still reports the remaining pins.
 
 **Test.** `acceptance::withdrawal_of_a_renamed_directory_covers_the_files_that_were_deleted_from_it` in `vesna-store`.

@@ -1,7 +1,7 @@
 // A publisher asks in English, and its custodian agrees in Russian.
 
 import assert from "node:assert/strict";
-import { readFile, rename, rm } from "node:fs/promises";
+import { mkdir, readFile, rename, rm } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
 import { RUSSIAN } from "../../crates/vesna/web/locales/ru.js";
@@ -148,7 +148,9 @@ test("a file that goes missing while the dialog is open is not withdrawn", async
 
 test("a missing share says that the custodian still serves it", async () => {
   const [{ path }] = (await publisher.sendRequest("GET", "shares")).shares;
+  // An absent disk leaves an empty mount point.
   await rename(path, `${path} absent`);
+  await mkdir(path);
   const page = await openPage(publisher, { locale: "ru-RU", viewport: PHONE });
   await openView(page, "library");
   const warning = page.getByText(RUSSIAN["shares.missingStaysDeposited"]);

@@ -88,6 +88,11 @@ impl FileStat {
         self.changed_ns != 0 && self.changed_ns != later.changed_ns
     }
 
+    /// Returns whether the file is known to have been written or moved when `other` last was, or later.
+    pub(crate) fn has_changed_since(&self, other: &Self) -> bool {
+        self.changed_ns != 0 && self.changed_ns >= other.changed_ns
+    }
+
     pub(crate) fn has_stored_tree(&self) -> bool {
         self.size > MAX_SIZE_WITHOUT_TREE
     }

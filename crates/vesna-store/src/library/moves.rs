@@ -7,6 +7,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use super::file_stat::FileStat;
 use super::rules::Rules;
 use super::state::DirectoryMove;
 
@@ -32,6 +33,12 @@ impl Rules {
         let parents = (children.take_while(|(old, new)| old.file_name() == new.file_name()))
             .map_while(|(old, new)| old.parent().zip(new.parent()));
         let Some((old, new)) = parents.take_while(|(old, _)| is_absent(old)).last() else { return };
+        // The rename of a directory changes that directory, and none of its files.
+        let directory_stat = new.symlink_metadata().ok().as_ref().map(FileStat::new);
+        let stats = FileStat::read(new_path).zip(directory_stat);
+        if stats.is_some_and(|(file, directory)| file.has_changed_since(&directory)) {
+            return;
+        }
         for earlier in &mut self.moves {
             if let Some(path) = replace_prefix(&earlier.new_path, old, new) {
                 earlier.new_path = path;

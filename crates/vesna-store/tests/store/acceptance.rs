@@ -587,6 +587,8 @@ fn withdrawal_of_a_renamed_directory_covers_the_files_that_were_deleted_from_it(
         fixture.index_share("share");
         fs::remove_dir_all(fixture.get_path("share/old/d")).unwrap();
         fs::remove_dir_all(fixture.get_path("share/other")).unwrap();
+        // Change times advance in ticks of up to 10 ms.
+        std::thread::sleep(Duration::from_millis(20));
         fixture.rename("share/old", "share/new");
         if is_accepted {
             fixture.index_share("share");
