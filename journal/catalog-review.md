@@ -1,5 +1,7 @@
 # A catalog follows its maintainer's library by a decision
 
+[A later design](catalog-review-without-origins.md) has replaced the rows that this one describes.
+
 ## Problem
 
 Two leaks were open. After `share remove`, the user's own catalog still listed the file, and mirrors served it. And a catalog kept a collection's replaced

@@ -1,4 +1,4 @@
-# An outdated maintainer signed an old catalog (a limit of the design)
+# An outdated maintainer signed an old catalog (open for snapshots)
 
 **Found by:** a review of the code. A restored disk image, or a second node with the key, signed a catalog without the newer files, and
 with a winning serial.
@@ -16,11 +16,15 @@ leaves its shard without a withdrawal, under the same key and title, stays offer
 with `catalog restore HASH` repeats the files that it removes in the list of withdrawals. Cost: 12 bytes of state for each such copy, and
 a rollback by fb2d487, or by a node that never had the later edition, leaves its files until the key changes or they are purged.
 
-**Open.** The signing itself cannot be prevented: the node's disk and all that it receives are those of a current maintainer whose
+**A restored or copied directory waits.** It knows that its key has moved, and marks its catalogs, since any other signature ends that state. It signs one only after another node
+has offered its edition, or after `catalog restore LINK`. Cost: a maintainer who moves the data directory needs a mirror online once, or that command.
+Requiring an answer for every change was rejected: it would refuse each withdrawal while the mirrors are offline, and a mirror that is as old as the snapshot would answer anyway.
+
+**Open.** For a snapshot of a whole disk, or a second node with the key, the signing cannot be prevented: the node's disk and all that it receives are those of a current maintainer whose
 mirrors are offline. For the same reason, a mirror takes a file that the outdated edition lists again for an undone withdrawal.
 
 **Tests.** `crates/vesna-proto/src/endpoint/mirror/tests/omissions.rs`, and
 `mirror_keeps_a_file_that_an_outdated_maintainer_omits_but_not_one_that_is_rolled_back`.
 `maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_newest` in `end_to_end/mirror_faults.rs`;
-fb2d487 signed.
+fb2d487 signed. `copied_directory_signs_no_catalog_until_a_mirror_confirms_it`.
 `known_issue_outdated_maintainer_signs_while_the_newer_edition_is_offline` shows what stays.

@@ -13,8 +13,8 @@ withdraws. The limit of 5%, and the return of hidden copies at a revocation, sta
 seized the key.
 
 No change to a mirror can lift that limit and keep its promise against a seized key: both send the same signed bytes. The test below requires
-that 10% are hidden, and the promise that at most 5% are.
+that 10% are hidden, and the promise that at most 5% are. Hiding all at once and limiting only the deletion would let a seized key take the whole archive offline.
 
 **Tests.** `withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard` in
 `crates/vesna-proto/src/endpoint/mirror/tests/preservation.rs`; the file stayed offered.
-`known_issue_withdrawals_beyond_a_twentieth_stay_offered` shows the limit.
+`known_issue_large_withdrawal_stays_offered_by_mirrors` shows what stays.

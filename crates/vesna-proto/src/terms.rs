@@ -29,8 +29,8 @@ mod word;
 use std::num::NonZeroU32;
 
 pub use self::date::YEARS;
-pub use self::fields::cut_text;
-pub(crate) use self::fields::{cut_name, is_cut, list_fields};
+pub use self::fields::{cut_name, cut_text};
+pub(crate) use self::fields::{is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query};
 pub(crate) use self::recording_date::find_recording_date;

@@ -4,13 +4,20 @@
 //! [`CopyStore`], and are offered by hash. A change stores those, then publishes the edition, and then
 //! deletes the ones that it replaced, so a crash leaves the old catalog or the new one.
 
+mod collections;
+mod comparison;
 mod health;
 mod index;
-mod origins;
+mod migration;
+mod paths;
+mod records;
 mod retention;
+mod retractions;
 mod review;
 mod saved;
+mod scan;
 mod session;
+mod update;
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
@@ -24,10 +31,11 @@ use vesna_proto::mirror::{Catalog, CatalogTotals, CopyState, Shard, ShardSource}
 use vesna_proto::{ContentHash, FileInfo};
 
 pub use self::health::{CatalogHealth, CatalogSample, FileAtRisk};
-use self::origins::Origins;
-use self::review::CachedReview;
+use self::records::RecordStore;
+use self::review::CachedRetractions;
 pub use self::review::OutdatedEntry;
 pub use self::saved::SavedCatalog;
+use self::scan::LibraryScan;
 use self::session::EditingSession;
 pub use self::session::{CatalogChange, CatalogUpdate};
 use crate::cipher::generate_bytes;
@@ -37,8 +45,8 @@ use crate::error::{CatalogError, IoResultExt};
 use crate::library::EntryState;
 use crate::list_members::list_catalog_members;
 use crate::{
-    Announcement, COLLECTION_SUFFIX, CopyDescription, CopyStore, DataDirectory, Edition,
-    EditionKind, EditionTotals, Error, Library, StableLink,
+    Announcement, CopyDescription, CopyStore, DataDirectory, Edition, EditionKind, EditionTotals,
+    Error, Library, PublisherKey, StableLink,
 };
 
 /// The name of the document with the key of the shards.
@@ -70,11 +78,14 @@ pub struct Catalogs {
     load_lock: Mutex<()>,
     /// The shards of the catalogs in the deposit: see [`retention`].
     deposited_shards: Mutex<HashSet<ContentHash>>,
-    /// Held for each change, but never across a wait for the network. It caches the catalog that was last changed.
+    /// Held for each change, but never across a wait for the network. It caches the catalog
+    /// that was last changed.
     session: Mutex<Option<EditingSession>>,
-    /// Changed only while `session` is held.
-    origins: Mutex<Origins>,
-    review: Mutex<CachedReview>,
+    records: RecordStore,
+    /// The caches of the review. `retractions` is locked first, and neither waits for `session`.
+    retractions: Mutex<CachedRetractions>,
+    scan: Mutex<LibraryScan>,
+    shown_entries: Mutex<BTreeSet<OutdatedEntry>>,
     is_stopping: AtomicBool,
     /// The title of the catalog that was last changed, and the time of that.
     last_change: Mutex<Option<(String, Instant)>>,
@@ -86,10 +97,16 @@ pub struct Catalogs {
 struct Document {
     /// The key of the shards.
     key: Option<[u8; 32]>,
-    titles: Vec<String>,
     /// The files that were last removed. A hidden copy answers no search, so nothing else could
     /// describe one that is added again.
     removed: Vec<FileInfo>,
+    /// The key that signed for the user's links until an imported root key redirected them again.
+    #[serde(default)]
+    former_key: Option<PublisherKey>,
+    /// The catalogs that were here when the key was found restored or copied, until another node or
+    /// the user has confirmed their editions. Any signature ends [`Catalogs::has_key_moved`].
+    #[serde(default)]
+    restored_titles: BTreeSet<String>,
 }
 
 /// The most files in [`Document::removed`].
@@ -101,10 +118,14 @@ const CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
 
 impl Catalogs {
     pub(crate) fn open(directory: DataDirectory, library: Arc<Library>) -> Result<Self, Error> {
-        Ok(Self {
+        let records = RecordStore::load(&directory)?;
+        migration::migrate_origins(&directory, &library, &records)?;
+        let catalogs = Self {
             document: SharedDocument::load(&directory, DOCUMENT.into())?,
-            origins: Mutex::new(Origins::load(&directory)?),
-            review: Mutex::default(),
+            records,
+            retractions: Mutex::default(),
+            scan: Mutex::default(),
+            shown_entries: Mutex::default(),
             directory,
             library,
             shards: OnceLock::new(),
@@ -114,7 +135,10 @@ impl Catalogs {
             is_stopping: AtomicBool::new(false),
             last_change: Mutex::default(),
             saved_lock: Mutex::default(),
-        })
+        };
+        // After a failure, the next change of a catalog repeats it.
+        let _ = catalogs.record_restored_titles();
+        Ok(catalogs)
     }
 
     /// Returns the catalogs, the newest last.
@@ -135,55 +159,7 @@ impl Catalogs {
         catalog.planned_bytes = planned_bytes;
         let totals =
             self.library.find_own_edition(title).map(|edition| edition.announcement.totals);
-        self.publish_catalog(title, &catalog, totals.unwrap_or_default())
-    }
-
-    /// Applies `change` to the catalog `title`, or to the only one, and signs the next edition.
-    /// After an error, nothing has changed.
-    pub fn update_catalog(
-        &self,
-        title: Option<&str>,
-        change: CatalogChange,
-    ) -> Result<CatalogUpdate, Error> {
-        let mut cached_session = self.session.lock();
-        let (edition, shards) = (self.find_edition(title)?, self.open_shards()?);
-        let catalog = decode_catalog(edition.body())?;
-        let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
-        let postponed = change.embargoed.iter().filter(|_| !change.removed.is_empty());
-        let postponed_count = postponed
-            .filter(|it| session.editor.is_listed(it) && !change.removed.contains(it))
-            .count();
-        let title = &edition.announcement.title;
-        let renamed = self.rename_files(title, &mut session, &change)?;
-        let mut own_files = Vec::from_iter(
-            (change.added.iter().chain(&change.named))
-                .filter(|file| !session.editor.is_listed(&file.hash))
-                .filter(|file| self.library.find_entry(&file.hash).is_some())
-                .cloned(),
-        );
-        let (added_count, removed) = session.apply_change(shards, change)?;
-        own_files.retain(|file| session.editor.is_listed(&file.hash));
-        // The first description of a file is listed, and the last row of it is kept.
-        let rows = self.find_origins(title, &session, own_files.iter().rev());
-        self.finish_session(shards, &mut session, &catalog)?;
-        self.document.update(|document| {
-            document.removed.retain(|file| !session.editor.is_listed(&file.hash));
-            // A collection is added from its content, and its title may never have been released.
-            let is_recording = |file: &&FileInfo| !file.name.ends_with(COLLECTION_SUFFIX);
-            document.removed.extend(removed.iter().filter(is_recording).cloned());
-            document.removed.drain(..document.removed.len().saturating_sub(MAX_REMOVED_COUNT));
-            Ok(())
-        })?;
-        // The next review erases the rows of an edition that is not published after all.
-        self.origins.lock().commit_rows(&self.directory, rows)?;
-        let catalog = match *session.editor.catalog() == catalog {
-            true => self.describe_catalog(&edition)?,
-            false => self.publish_session(title, &session)?,
-        };
-        self.replace_origins(title, &session, &renamed)?;
-        *cached_session = Some(session);
-        self.record_change(&catalog.title);
-        Ok(CatalogUpdate { catalog, added_count, removed_count: removed.len(), postponed_count })
+        self.publish_catalog(title, &catalog, totals.unwrap_or_default(), &[])
     }
 
     /// Returns the editions and the statements that the catalog `title` lists.
@@ -222,6 +198,49 @@ impl Catalogs {
         self.library.publishers().has_key_moved()
     }
 
+    /// Returns whether the catalog `title` is from a restored or copied disk, and unconfirmed since.
+    pub fn is_restored(&self, title: &str) -> Result<bool, Error> {
+        self.record_restored_titles()?;
+        Ok(self.document.get_snapshot().restored_titles.contains(title))
+    }
+
+    /// Records that another node offers this node's edition of `title`, or that the user accepts it.
+    pub fn confirm_edition(&self, title: &str) -> Result<(), Error> {
+        self.document.update(|document| {
+            document.restored_titles.remove(title);
+            Ok(())
+        })
+    }
+
+    fn record_restored_titles(&self) -> Result<(), Error> {
+        let editions = self.list_editions();
+        if editions.is_empty() || !self.has_key_moved() {
+            return Ok(());
+        }
+        self.document.update(|document| {
+            document.restored_titles.extend(editions.into_iter().map(|it| it.announcement.title));
+            Ok(())
+        })
+    }
+
+    /// Stores the key to which the user's key redirects, if there is one, before a new redirect
+    /// replaces that statement. A lost disk may have had the only copy of that key.
+    pub fn record_former_key(&self) -> Result<(), Error> {
+        let Some(own_key) = self.library.publishers().get_own_key() else { return Ok(()) };
+        let last_key = self.library.get_resolution(StableLink::new(own_key, "")).get_last_key();
+        self.document.update(|document| {
+            document.former_key = (last_key != own_key).then_some(last_key).or(document.former_key);
+            Ok(())
+        })
+    }
+
+    /// Returns the link of the editions that the user's former key has signed for `link`.
+    pub fn find_former_link(&self, link: &StableLink) -> Option<StableLink> {
+        let key = self.document.get_snapshot().former_key?;
+        let is_own = self.library.find_root_key() == Some(link.key);
+        is_own.then(|| StableLink::new(key, &link.title))
+    }
+
     /// Signs the catalog in `body`, which any key may have signed, as the next edition of `title`.
     ///
     /// `fetch_shards` gets the hashes of the shards that are missing here, and returns the results
@@ -229,14 +248,12 @@ impl Catalogs {
     /// With `drops_missing`, the catalog loses the shards that do not arrive, and mirrors keep their files.
     /// With `is_rollback`, mirrors remove the files that only this node's current edition lists,
     /// unless a shard does not arrive. That edition's withdrawals stay, unless `body` lists their files.
-    /// `deposited` has the user's files at the custodian, which the library may lack as yet.
     pub fn restore_catalog(
         &self,
         title: &str,
         body: &[u8],
         drops_missing: bool,
         is_rollback: bool,
-        deposited: &BTreeSet<ContentHash>,
         mut fetch_shards: impl FnMut(&[ContentHash]) -> Vec<Option<Vec<u8>>>,
     ) -> Result<OwnCatalog, Error> {
         let editions = self.list_editions();
@@ -276,8 +293,11 @@ impl Catalogs {
         }
         // Mirrors delete replaced nodes at once, and a seized key may have forged the others.
         self.finish_session(shards, &mut session, &Catalog::default())?;
-        self.restore_origins(title, session.editor.catalog(), deposited)?;
-        self.publish_session(title, &session)
+        self.record_restored_titles()?;
+        let restored = self.publish_session(title, &session, &[])?;
+        self.prune_records(&restored.title, &session);
+        self.confirm_edition(&restored.title)?;
+        Ok(restored)
     }
 
     /// Loads the shards, if there are any, so that they are offered.
@@ -354,10 +374,15 @@ impl Catalogs {
         session::convert_result(index::update_index(&mut session.editor, previous, shards), shards)
     }
 
-    fn publish_session(&self, title: &str, session: &EditingSession) -> Result<OwnCatalog, Error> {
+    fn publish_session(
+        &self,
+        title: &str,
+        session: &EditingSession,
+        disclosed_hashes: &[ContentHash],
+    ) -> Result<OwnCatalog, Error> {
         let CatalogTotals { file_count, total_size } = session.editor.totals();
         let totals = EditionTotals { file_count: file_count as u32, total_size };
-        self.publish_catalog(title, session.editor.catalog(), totals)
+        self.publish_catalog(title, session.editor.catalog(), totals, disclosed_hashes)
     }
 
     fn publish_catalog(
@@ -365,18 +390,11 @@ impl Catalogs {
         title: &str,
         catalog: &Catalog,
         totals: EditionTotals,
+        disclosed_hashes: &[ContentHash],
     ) -> Result<OwnCatalog, Error> {
         let shards = self.open_shards()?;
-        self.document.update(|document| {
-            let previous = self.library.find_own_edition(title);
-            document.titles.retain(|other| {
-                let edition = self.library.find_own_edition(other);
-                edition.is_some() && edition != previous
-            });
-            document.titles.push(title.to_owned());
-            Ok(())
-        })?;
-        let edition = self.library.publish_catalog(title, totals, &catalog.encode())?;
+        let edition =
+            self.library.publish_catalog(title, totals, &catalog.encode(), disclosed_hashes)?;
         let mut referenced = HashSet::new();
         for edition in self.list_editions() {
             referenced.extend(decode_catalog(edition.body())?.iter_part_hashes());
@@ -396,8 +414,7 @@ impl Catalogs {
     }
 
     fn list_editions(&self) -> Vec<Edition> {
-        let document = self.document.get_snapshot();
-        document.titles.iter().filter_map(|title| self.check_title(title).ok()?).collect()
+        self.library.list_own_catalogs()
     }
 
     /// Returns the newest edition of the catalog `title`, or of the only one.

@@ -29,6 +29,10 @@ pub(crate) enum CatalogCommandError {
     )]
     CatalogOffline,
     #[error(
+        "this data directory was restored or copied, and no mirror or custodian has confirmed that its catalog is the newest; repeat the command when one is online, or go on from this edition with `vesna catalog restore {link}`"
+    )]
+    CatalogUnconfirmed { link: StableLink },
+    #[error(
         "this node has lost the list of your deposit, which may have a newer edition of the catalog; repeat the command when your custodian is online"
     )]
     CatalogDepositUnknown,
@@ -50,6 +54,7 @@ impl Cause for CatalogCommandError {
             Self::MirrorHasNoCatalog
             | Self::MirrorImportRunning
             | Self::CatalogExistsElsewhere { .. }
+            | Self::CatalogUnconfirmed { .. }
             | Self::CatalogFileAmbiguous { .. } => ErrorKind::Conflict,
             Self::CatalogFileNotFound { .. } => ErrorKind::NotFound,
         }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use vesna_store::{CatalogChange, CatalogError};
 
 use crate::{Handle, OutdatedEntry, Reply};
 
@@ -23,6 +22,19 @@ impl Handle {
         self.run_procedure(|handle| Ok(handle.get_catalogs()?.list_outdated_entries()?))
     }
 
+    /// Returns the entries that a command has last shown, and that were not decided since.
+    pub fn list_shown_entries(&self) -> Reply<BTreeSet<OutdatedEntry>> {
+        self.run_procedure(|handle| Ok(handle.get_catalogs()?.list_shown_entries()))
+    }
+
+    /// Records until the node stops that a command has shown `entries`.
+    pub fn set_shown_entries(&self, entries: BTreeSet<OutdatedEntry>) -> Reply<()> {
+        self.run_procedure(|handle| {
+            handle.get_catalogs()?.set_shown_entries(entries);
+            Ok(())
+        })
+    }
+
     /// Carries out `decision` for the `entries` that the user has seen, unless one has changed since.
     /// Returns the sum of [`crate::CatalogUpdate::postponed_count`].
     pub fn decide_entries(
@@ -32,27 +44,13 @@ impl Handle {
     ) -> Reply<usize> {
         self.run_procedure(move |handle| {
             let catalogs = handle.get_catalogs()?;
-            let outdated = BTreeSet::from_iter(catalogs.list_outdated_entries()?);
-            if let Some(&OutdatedEntry { hash, .. }) = entries.difference(&outdated).next() {
-                let error = CatalogError::CatalogEntryNotOutdated { hash };
-                return Err(vesna_store::Error::from(error).into());
-            }
-            let entries = Vec::from_iter(entries);
             if decision == Decision::Keep {
                 catalogs.keep_entries(&entries)?;
                 return Ok(0);
             }
             let mut postponed_count = 0;
-            for entries in entries.chunk_by(|left, right| left.catalog == right.catalog) {
-                let mut change = CatalogChange::default();
-                for entry in entries {
-                    match entry.new_path {
-                        Some(_) => change.renamed.push(entry.hash),
-                        None => change.removed.push(entry.hash),
-                    }
-                }
-                let title = Some(entries[0].catalog.clone());
-                let update = handle.update_catalog(title, Vec::new(), change).wait()?;
+            for (title, change) in catalogs.plan_changes(&entries)? {
+                let update = handle.update_catalog(Some(title), Vec::new(), change).wait()?;
                 postponed_count += update.postponed_count;
             }
             Ok(postponed_count)

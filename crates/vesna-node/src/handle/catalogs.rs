@@ -1,6 +1,6 @@
 //! The commands on the catalogs that the user maintains.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use vesna_deposit::{DepositedFile, FileKind, FileState};
 use vesna_proto::tree;
 use vesna_store::{
     COLLECTION_SUFFIX, CatalogChange, CatalogHealth, Catalogs, Collection, CollectionError,
-    CollectionMember, Edition, describe_unsigned,
+    Edition, describe_unsigned,
 };
 
 use crate::command::Command;
@@ -52,6 +52,13 @@ impl Handle {
         self.run_procedure(move |handle| {
             let catalogs = handle.get_catalogs()?;
             let title = catalogs.find_edition(title.as_deref())?.announcement.title;
+            // A file that is withdrawn during the searches below was not named as a withdrawn one.
+            let linked_hashes = links.iter().filter_map(|link| match link {
+                Link::Content(link) => Some(link.hash),
+                Link::Stable(_) => None,
+            });
+            let named_hashes = change.named.iter().map(|file| file.hash).chain(linked_hashes);
+            change.relisted = catalogs.select_excluded(named_hashes);
             handle.check_own_edition(&catalogs, &title)?;
             let listed: Arc<[Announcement]> = catalogs.list_announcements(&title)?.into();
             for links in links.chunks(MAX_PARALLEL_COUNT) {
@@ -60,11 +67,25 @@ impl Handle {
                     handle.run_procedure(move |handle| handle.look_up_link(link, &listed))
                 };
                 for reply in Vec::from_iter(links.iter().cloned().map(start_lookup)) {
-                    let CatalogChange { added, named, announcements, .. } = reply.wait()?;
+                    let CatalogChange { added, named, announcements, collections, .. } =
+                        reply.wait()?;
                     change.added.extend(added);
                     change.named.extend(named);
                     change.announcements.extend(announcements);
+                    change.collections.extend(collections);
                 }
+            }
+            if !change.announcements.is_empty() {
+                // A new edition is compared with its predecessors, which 0.3.0 has not stored.
+                let names = HashSet::<_>::from_iter(
+                    change.announcements.iter().map(|it| it.to_file_info().name),
+                );
+                let mut unread = catalogs.list_unread_collections(&title).unwrap_or_default();
+                unread.retain(|file| {
+                    names.contains(&file.name)
+                        && change.announcements.iter().all(|it| it.hash != file.hash)
+                });
+                handle.fetch_collections(&catalogs, &title, &unread)?;
             }
             // The edition waits for each file that it lists, and a withdrawal may be urgent.
             if !change.removed.is_empty() || !change.announcements.is_empty() {
@@ -86,7 +107,7 @@ impl Handle {
             let is_resolved = matches!(link, Link::Stable(_));
             let hash = match link {
                 Link::Content(link) => link.hash,
-                Link::Stable(link) => handle.resolve_catalog_link(link)?.require_edition()?.hash,
+                Link::Stable(link) => handle.find_restorable_edition(link)?,
             };
             let deposited = handle.list_deposited_parts()?;
             let fetch_part = |hash| handle.fetch_catalog_part(hash, deposited.get(&hash).cloned());
@@ -99,22 +120,16 @@ impl Handle {
             {
                 handle.resolve_link(own_link).wait()?;
             }
-            let files = handle.list_deposited_files(0, usize::MAX).wait()?.files;
-            let own_hashes = files.into_iter().map(|deposited| deposited.file.hash).collect();
-            let catalog = catalogs.restore_catalog(
-                &title,
-                body,
-                drops_missing,
-                !is_resolved,
-                &own_hashes,
-                |hashes| {
+            let catalog =
+                catalogs.restore_catalog(&title, body, drops_missing, !is_resolved, |hashes| {
                     let replies = hashes.iter().copied().take(MAX_PARALLEL_COUNT).map(fetch_part);
                     Vec::from_iter(replies).into_iter().map(|reply| reply.wait().ok()).collect()
-                },
-            )?;
+                })?;
             if !is_resolved {
                 handle.remove_waiting_catalogs(catalog.title.clone()).wait()?;
             }
+            let unread = catalogs.list_unread_collections(&catalog.title).unwrap_or_default();
+            handle.fetch_collections(&catalogs, &catalog.title, &unread)?;
             Ok(catalog)
         })
     }
@@ -123,15 +138,7 @@ impl Handle {
     /// only one, in place of an earlier check.
     pub fn start_health_check(&self, title: Option<String>, file_count: usize) -> Reply<()> {
         self.run_procedure(move |handle| {
-            let has_custodian = handle
-                .call(Command::Mirror, |_, context| Ok(context.protocol.storage().has_custodian()));
-            // A locator for an unreleased file would show that its sender knew the hash early.
-            let parts = has_custodian.wait()?.then(|| handle.list_deposited_parts()).transpose()?;
-            let is_released = |hash: &ContentHash| {
-                parts.as_ref().is_none_or(|parts| {
-                    parts.get(hash).is_some_and(|part| part.state == FileState::Released)
-                })
-            };
+            let is_released = handle.read_release_states()?;
             let sample =
                 handle.get_catalogs()?.sample_files(title.as_deref(), file_count, is_released)?;
             let hashes = sample.list_hashes();
@@ -172,8 +179,9 @@ impl Handle {
     /// elsewhere. The next one would win, and mirrors would drop what it lacks.
     fn check_own_edition(&self, catalogs: &Catalogs, title: &str) -> Result<(), Error> {
         let Some(link) = catalogs.find_unconfirmed_link(title) else { return Ok(()) };
+        let is_restored = catalogs.is_restored(&link.title)?;
         let has_friends = self.get_status().wait()?.friend_count > 0;
-        if !has_friends && !catalogs.has_key_moved() {
+        if !has_friends && !is_restored && !catalogs.has_key_moved() {
             return Ok(());
         }
         let resolved = self.resolve_catalog_link(link.clone())?;
@@ -186,7 +194,32 @@ impl Handle {
         if !resolved.is_online {
             return Err(CatalogCommandError::CatalogOffline.into());
         }
+        // Silence does not show that an old disk is current: the holders may all be offline.
+        if let Some(edition) = newest.filter(|_| is_restored) {
+            if !self.read_release_states()?(&edition.hash)
+                || self.list_hits(edition.hash)?.is_empty()
+            {
+                return Err(CatalogCommandError::CatalogUnconfirmed { link }.into());
+            }
+            catalogs.confirm_edition(&link.title)?;
+        }
         Ok(())
+    }
+
+    /// Returns the hash of the newest edition of `link`. After the user's redirect has replaced a lost
+    /// working key, that key's last edition counts until the new key has signed one.
+    fn find_restorable_edition(&self, link: StableLink) -> Result<ContentHash, Error> {
+        let former_link = self.get_catalogs()?.find_former_link(&link);
+        let mut resolved = self.resolve_catalog_link(link)?;
+        if resolved.resolution.edition.is_none()
+            && resolved.resolution.find_revoked_key().is_none()
+            && let Some(former_link) = former_link
+        {
+            // A revoked former key may have been seized, so its editions need their hash.
+            let former = self.resolve_catalog_link(former_link)?;
+            resolved = if former.resolution.edition.is_some() { former } else { resolved };
+        }
+        Ok(resolved.require_edition()?.hash)
     }
 
     /// Resolves `link`, also among the editions that wait at the custodian, which no search finds.
@@ -199,6 +232,42 @@ impl Handle {
         let announcements = parts.values().filter_map(|part| Announcement::from_file(&part.file));
         resolved.resolution.merge(&Vec::from_iter(announcements));
         Ok(resolved)
+    }
+
+    /// Returns whether a part of a catalog may be searched for. A locator for one that the custodian
+    /// has not released would show that its sender knew the hash early.
+    fn read_release_states(&self) -> Result<impl Fn(&ContentHash) -> bool, Error> {
+        let has_custodian =
+            self.call(Command::Mirror, |_, context| Ok(context.protocol.storage().has_custodian()));
+        let parts = has_custodian.wait()?.then(|| self.list_deposited_parts()).transpose()?;
+        Ok(move |hash: &ContentHash| {
+            parts.as_ref().is_none_or(|parts| {
+                parts.get(hash).is_some_and(|part| part.state == FileState::Released)
+            })
+        })
+    }
+
+    /// Gives the review the contents of those `files` of the catalog `title` that a node has.
+    fn fetch_collections(
+        &self,
+        catalogs: &Catalogs,
+        title: &str,
+        files: &[FileInfo],
+    ) -> Result<(), Error> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        let deposited = self.list_deposited_parts()?;
+        for files in files.chunks(MAX_PARALLEL_COUNT) {
+            let fetch_file = |file: &FileInfo| {
+                self.fetch_catalog_part(file.hash, deposited.get(&file.hash).cloned())
+            };
+            let replies = Vec::from_iter(files.iter().map(fetch_file));
+            let contents =
+                Vec::from_iter(replies.into_iter().filter_map(|reply| reply.wait().ok()));
+            catalogs.complete_collections(title, &contents)?;
+        }
+        Ok(())
     }
 
     /// Returns the editions, shards and statements that the custodian has.
@@ -290,13 +359,14 @@ impl Handle {
             None => change.added.push(describe_unsigned(&collection, &content)),
         }
         let catalogs = self.get_catalogs()?;
-        change.added.extend(describe_members(&collection).map(|mut file| {
+        change.added.extend(collection.describe_members().map(|mut file| {
             // An unsigned collection has no tags.
             if let Some(own) = catalogs.find_own_description(&file.hash) {
                 file.tags = own.tags;
             }
             file
         }));
+        change.collections.push(content);
         Ok(change)
     }
 
@@ -305,6 +375,11 @@ impl Handle {
         if let Some(file) = self.get_catalogs()?.find_own_description(&hash) {
             return Ok(vec![file]);
         }
+        self.list_hits(hash)
+    }
+
+    /// Returns the descriptions of the file `hash` with which other nodes answer.
+    fn list_hits(&self, hash: ContentHash) -> Result<Vec<FileInfo>, Error> {
         (self.call(Command::Mirror, move |_, context| {
             context.protocol.send_locator(context.time, hash);
             Ok(())
@@ -337,15 +412,4 @@ fn select_description(link: &ContentLink, mut files: Vec<FileInfo>) -> Result<Fi
 /// Mirrors that serve a key's editions must serve its redirects and its revocation too.
 fn describe_statements(resolution: &Resolution) -> CatalogChange {
     CatalogChange { announcements: resolution.statements.clone(), ..CatalogChange::default() }
-}
-
-/// Describes the files of `collection` as lying in a directory that is named after it.
-fn describe_members(collection: &Collection) -> impl Iterator<Item = FileInfo> {
-    collection.members.iter().map(|CollectionMember { path, size, hash, tags }| {
-        let (directory, name) = match path.rsplit_once('/') {
-            Some((directory, name)) => (format!("{}/{directory}", collection.title), name),
-            None => (collection.title.clone(), path.as_str()),
-        };
-        FileInfo { hash: *hash, name: name.to_owned(), directory, size: *size, tags: tags.clone() }
-    })
 }

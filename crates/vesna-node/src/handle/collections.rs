@@ -98,6 +98,7 @@ impl Handle {
             {
                 handle.resolve_link(link).wait()?;
             }
+            handle.get_catalogs()?.record_former_key()?;
             handle.query_library(move |library| Ok(library.redirect_key(target)?)).wait()
         })
     }

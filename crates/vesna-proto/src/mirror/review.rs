@@ -103,7 +103,13 @@ impl Review {
         evicted.iter().for_each(|hash| _ = state.omissions.files.remove(&hash.into()));
         delete_copies(storage, &mut copies, evicted);
         let replaced_edition = state.announced_edition;
-        announce_edition(storage, &mut copies, &listing, state);
+        // After a redirect, the announced edition is what the new key restores the catalog from.
+        let awaits_edition = publication.edition.is_none()
+            && !publication.statements.is_empty()
+            && !publication.is_revoked;
+        if !awaits_edition {
+            announce_edition(storage, &mut copies, &listing, state);
+        }
         let MirrorState { removal, uptime, .. } = state;
         if publication.is_revoked {
             removal.restore_hidden(storage, *uptime, &copies)

@@ -30,7 +30,7 @@ pub fn cut_text(text: &str, max_len: usize) -> Cow<'_, str> {
 }
 
 /// Like [`cut_text`], but keeps the last number of `name`, in which alone episodes may differ.
-pub(crate) fn cut_name(name: &str, max_len: usize) -> Cow<'_, str> {
+pub fn cut_name(name: &str, max_len: usize) -> Cow<'_, str> {
     let (stem, extension) = split_extension(name);
     let max_stem_len = max_len - CUT_MARK.len() - extension.len();
     let last_digit = stem.rfind(|character: char| character.is_ascii_digit());

@@ -28,6 +28,8 @@ pub struct CatalogSample {
     file_count: u64,
     shard_count: usize,
     unreleased_shard_count: usize,
+    /// The hash of the edition, unless the custodian has yet to release it. It is probed first.
+    edition: Option<ContentHash>,
     /// Each with the number of its shard. No shard has a further file before all have as many.
     files: Vec<(usize, FileInfo)>,
 }
@@ -39,6 +41,9 @@ pub struct CatalogHealth {
     pub title: String,
     /// Whether more files will be counted.
     pub is_running: bool,
+    /// The holders of the current edition, and this node if it offers that. `None` until they are
+    /// counted. Until a mirror has it, a restore would undo its removals.
+    pub edition_copy_count: Option<u32>,
     /// The listed files.
     pub file_count: u64,
     /// The files of the sample.
@@ -85,7 +90,7 @@ impl Catalogs {
         let get_order = |hash: &ContentHash| *blake3::keyed_hash(&key, &hash.0).as_bytes();
         let mut shards = Vec::from_iter(decode_catalog(edition.body())?.iter_file_shards());
         let shard_count = shards.len();
-        shards.retain(is_released);
+        shards.retain(&is_released);
         let unreleased_shard_count = shard_count - shards.len();
         shards.sort_by_cached_key(get_order);
         shards.truncate(max_count);
@@ -107,6 +112,7 @@ impl Catalogs {
             }
         }
         Ok(CatalogSample {
+            edition: Some(edition.announcement.hash).filter(is_released),
             title: edition.announcement.title,
             file_count: edition.announcement.totals.file_count.into(),
             shard_count,
@@ -119,11 +125,12 @@ impl Catalogs {
 impl CatalogSample {
     /// Returns the hashes to count.
     pub fn list_hashes(&self) -> Vec<ContentHash> {
-        self.files.iter().map(|(_, file)| file.hash).collect()
+        self.edition.into_iter().chain(self.files.iter().map(|(_, file)| file.hash)).collect()
     }
 
     /// Summarizes `counts`, which are in the order of [`Self::list_hashes`].
     pub fn estimate_health(&self, counts: &[Option<u32>], is_running: bool) -> CatalogHealth {
+        let (edition_counts, counts) = counts.split_at(counts.len().min(self.edition.iter().len()));
         let (mut lowest_counts, mut at_risk) = (HashMap::new(), Vec::new());
         for ((shard, file), count) in self.files.iter().zip(counts) {
             let Some(count) = *count else { continue };
@@ -140,6 +147,7 @@ impl CatalogSample {
         CatalogHealth {
             title: self.title.clone(),
             is_running,
+            edition_copy_count: edition_counts.first().copied().flatten(),
             file_count: self.file_count,
             planned_file_count: self.files.len(),
             sampled_file_count: counts.iter().flatten().count(),

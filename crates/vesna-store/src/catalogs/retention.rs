@@ -9,6 +9,7 @@ use vesna_proto::ContentHash;
 use vesna_proto::mirror::CopyState;
 
 use super::Catalogs;
+use super::collections::is_collection;
 use crate::{CopyDescription, CopyStore};
 
 impl Catalogs {
@@ -29,6 +30,7 @@ impl Catalogs {
     pub(super) fn retire_shard(&self, shards: &CopyStore, copy: CopyDescription) -> io::Result<()> {
         let is_deposited = self.deposited_shards.lock().contains(&copy.file.hash);
         match copy.state {
+            _ if is_collection(&copy) => Ok(()),
             CopyState::Hidden if is_deposited => Ok(()),
             CopyState::Offered if is_deposited => {
                 shards.commit_copies(&[CopyDescription { state: CopyState::Hidden, ..copy }])

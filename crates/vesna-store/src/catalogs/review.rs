@@ -1,20 +1,28 @@
-//! Finds what the user's catalogs still list although the library has taken it back.
+//! Finds what the user's catalogs still list although the library or a publisher has taken it back.
 //!
-//! Nothing changes by itself: an unlisted recording is deleted by every mirror, and a rename uses up
-//! the same budget there. The user decides, and a custodian releases no catalog until then.
+//! The result is a function of the shards, the library and the [records](super::records), whatever
+//! the order of the commands. Nothing changes by itself: an unlisted recording is deleted by every
+//! mirror, and a rename uses up the same budget there. The user decides, and until then a custodian
+//! releases no catalog that has a name which the library has taken back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::mirror::{Catalog, ShardSource};
-use vesna_proto::{ContentHash, FileInfo, FileKind};
+use vesna_proto::{ContentHash, FileInfo};
 
-use super::origins::{LibraryNames, Origin, OriginKey, join_path};
-use super::session::{EditingSession, convert_result};
-use super::{CatalogChange, Catalogs, decode_catalog};
-use crate::Error;
+use super::comparison::{Comparison, Context, get_title};
+use super::paths::{compute_digest, format_listed_path};
+use super::records::{Decision, EntryKey, Finding, Findings, Removal};
+use super::retractions::Retraction;
+use super::scan::UndecidedEntry;
+use super::session::CatalogChange;
+use super::{Catalogs, collections};
+use crate::error::CatalogError;
+use crate::library::{CommandEffect, CommandListener, DepositList, ListState};
+use crate::{Announcement, Changeset, Collection, Error};
 
-/// An entry of a catalog that the library has withdrawn, replaced or renamed.
+/// An entry of a catalog that was withdrawn, replaced or renamed after it was listed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OutdatedEntry {
     /// The title of the catalog.
@@ -23,191 +31,286 @@ pub struct OutdatedEntry {
     pub hash: ContentHash,
     /// The listed directory and name.
     pub path: String,
-    /// The path in the library now. Without one, the entry can only be withdrawn or kept.
+    /// The path that it has now. Without one, the entry can only be withdrawn or kept.
     pub new_path: Option<String>,
+    /// The user's edition that is listed in place of this one, so that its link stays online.
+    #[serde(default)]
+    pub successor: Option<ContentHash>,
+    /// What has outdated it.
+    #[serde(default)]
+    cause: OutdatedCause,
 }
 
-/// The last review, which reads every shard.
-#[derive(Default)]
-pub(super) struct CachedReview {
-    /// The revisions of the library's rules, lists and files.
-    revisions: Option<[u64; 3]>,
-    entries: Vec<OutdatedEntry>,
+/// What has outdated an [`OutdatedEntry`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum OutdatedCause {
+    /// The user has withdrawn, replaced or renamed it, or a file that it names.
+    #[default]
+    Library,
+    /// Another file has taken its name, and a share has it under a name that is not accepted.
+    Pending,
+    /// The current edition of its collection has retracted or renamed it.
+    Publisher,
+    /// It is a collection that names a file which the catalog has withdrawn.
+    Catalog,
 }
+
+/// The last result of [`Catalogs::find_retractions`], which reads every shard.
+#[derive(Default)]
+pub(super) struct CachedRetractions {
+    /// The editions, and the context.
+    inputs: Option<(Vec<ContentHash>, Context)>,
+    retractions: Vec<Retraction>,
+}
+
+impl CachedRetractions {
+    pub(super) fn invalidate(&mut self) {
+        self.inputs = None;
+    }
+}
+
+/// The outdated entries, each with the findings that a decision to keep it accepts.
+type Review = BTreeMap<EntryKey, (OutdatedEntry, Findings)>;
 
 impl Catalogs {
     /// Returns the outdated entries that the user has not chosen to keep, by catalog and path.
     pub fn list_outdated_entries(&self) -> Result<Vec<OutdatedEntry>, Error> {
-        if self.list_editions().is_empty() {
-            return Ok(Vec::new());
-        }
-        let (_guard, mut cached) = (self.session.lock(), self.review.lock());
-        let library = &self.library;
-        let revisions = Some([
-            library.get_rules_revision(),
-            library.get_collections_revision(),
-            library.get_revision(),
-        ]);
-        if cached.revisions != revisions {
-            *cached = CachedReview { revisions, entries: self.review_shards()? };
-        }
-        Ok(cached.entries.clone())
+        let mut entries = Vec::from_iter(self.review_catalogs()?.0.into_values().map(|it| it.0));
+        entries
+            .sort_by(|left, right| (&left.catalog, &left.path).cmp(&(&right.catalog, &right.path)));
+        Ok(entries)
     }
 
-    /// Records that the catalogs go on listing the outdated `entries` as they are.
-    pub fn keep_entries(&self, entries: &[OutdatedEntry]) -> Result<(), Error> {
-        let _guard = self.session.lock();
-        self.library.keep_contents_listed(entries.iter().map(|entry| entry.hash))?;
-        let (names, mut origins) = (LibraryNames::new(&self.library), self.origins.lock());
-        let rows = entries.iter().filter_map(|entry| {
-            let key = (entry.catalog.clone(), entry.hash);
-            let origin = origins.0.get(&key)?.clone();
-            Some((key, Some(names.acknowledge_changes(origin))))
-        });
-        let rows = rows.collect();
-        origins.commit_rows(&self.directory, rows)?;
+    /// Returns the entries that a command has last shown, and that were not decided since.
+    pub fn list_shown_entries(&self) -> BTreeSet<OutdatedEntry> {
+        self.shown_entries.lock().clone()
+    }
+
+    /// Records in memory that a command has shown `entries`.
+    pub fn set_shown_entries(&self, entries: BTreeSet<OutdatedEntry>) {
+        *self.shown_entries.lock() = entries;
+    }
+
+    /// Records that the catalogs go on listing `entries` as they are, unless one has changed.
+    pub fn keep_entries(&self, entries: &BTreeSet<OutdatedEntry>) -> Result<(), Error> {
+        let (review, context) = self.review_entries(entries)?;
+        self.records.update_records(|records| {
+            for (key, (entry, findings)) in &review {
+                let old = records.find_decision(&key.0, key.1, &entry.path).cloned();
+                let mut accepted = old.map(|old| old.findings).unwrap_or_default();
+                let decisions = Arc::make_mut(&mut records.decisions);
+                for &finding @ (hash, kind) in findings {
+                    if kind == Finding::Unlisted {
+                        decisions
+                            .entry((key.0.clone(), hash))
+                            .or_default()
+                            .findings
+                            .insert(finding);
+                    } else {
+                        accepted.insert(finding);
+                    }
+                }
+                let listed_digest = Some(compute_digest(&entry.path));
+                let title = context.find_own_title(&entry.path);
+                decisions
+                    .insert(key.clone(), Decision { listed_digest, title, findings: accepted });
+            }
+        })?;
+        let excluded = review.iter().filter(|(key, it)| it.1.contains(&(key.1, Finding::Excluded)));
+        self.library.keep_contents_listed(excluded.map(|(key, _)| key.1))?;
+        self.shown_entries.lock().retain(|entry| !entries.contains(entry));
         self.library.announce_catalog_change();
         Ok(())
     }
 
-    /// Returns whether the catalog `title` has a name from the library that the library has no longer.
+    /// Returns the title of each catalog with one of `entries`, and the change that carries them
+    /// out. It fails if one has changed.
+    pub fn plan_changes(
+        &self,
+        entries: &BTreeSet<OutdatedEntry>,
+    ) -> Result<BTreeMap<String, CatalogChange>, Error> {
+        self.review_entries(entries)?;
+        let has_successor = entries.iter().any(|entry| entry.successor.is_some());
+        let lists = if has_successor { self.library.list_deposit_lists() } else { Vec::new() };
+        let mut changes = BTreeMap::<_, CatalogChange>::new();
+        for entry in entries {
+            let change = changes.entry(entry.catalog.clone()).or_default();
+            match &entry.new_path {
+                Some(path) => change.renamed.push((entry.hash, path.clone())),
+                None => change.removed.push(entry.hash),
+            }
+            // Otherwise the user's own copy would propose the name that the publisher has replaced.
+            change.chosen.extend((entry.cause == OutdatedCause::Publisher).then_some(entry.hash));
+            if let Some(list) = lists.iter().find(|list| Some(list.file.hash) == entry.successor) {
+                change.announcements.extend(Announcement::from_file(&list.file));
+                change.collections.push(list.content.to_vec());
+            }
+        }
+        self.shown_entries.lock().retain(|entry| !entries.contains(entry));
+        Ok(changes)
+    }
+
+    /// Returns whether the catalog `title` has a name that the library has taken back, or may have.
     pub(crate) fn has_outdated_name(&self, title: &str) -> bool {
-        let (names, origins) = (LibraryNames::new(&self.library), self.origins.lock());
-        origins.0.iter().any(|((catalog, _), origin)| catalog == title && !names.is_current(origin))
+        let scan = self.scan_catalogs();
+        scan.map_or(true, |scan| scan.iter_undecided().any(|entry| entry.catalog == title))
     }
 
-    /// Gives the recordings in [`CatalogChange::renamed`] their current paths, and likewise those
-    /// below the replaced title of a collection that `change` removes. Returns their descriptions.
-    pub(super) fn rename_files(
+    /// Returns the part of the review that is `entries`, unless one of them is not in it.
+    fn review_entries(
         &self,
-        title: &str,
-        session: &mut EditingSession,
-        change: &CatalogChange,
-    ) -> Result<Vec<FileInfo>, Error> {
-        let shards = self.open_shards()?;
-        let (names, origins) = (LibraryNames::new(&self.library), self.origins.lock());
-        let find_origin = |hash: &ContentHash| origins.0.get(&(title.to_owned(), *hash));
-        let removed_origins = change.removed.iter().filter_map(find_origin);
-        let replaced_titles: BTreeSet<_> =
-            removed_origins.filter(|it| names.has_replaced_title(it)).map(|it| &it.title).collect();
-        let mut files = Vec::new();
-        let moved = (origins.0.iter())
-            .filter(|((catalog, _), it)| catalog == title && replaced_titles.contains(&it.title));
-        for hash in change.renamed.iter().chain(moved.map(|((_, hash), _)| hash)) {
-            let rename = |file: &FileInfo| names.rename_file(file, find_origin(hash)?);
-            files
-                .extend(convert_result(session.editor.replace_file(shards, hash, rename), shards)?);
+        entries: &BTreeSet<OutdatedEntry>,
+    ) -> Result<(Review, Context), Error> {
+        let (mut review, context) = self.review_catalogs()?;
+        review.retain(|_, (entry, _)| entries.contains(entry));
+        let is_current = |entry: &&OutdatedEntry| {
+            review.get(&(entry.catalog.clone(), entry.hash)).is_some_and(|it| it.0 == **entry)
+        };
+        match entries.iter().find(|entry| !is_current(entry)) {
+            Some(entry) => Err(CatalogError::CatalogEntryNotOutdated { hash: entry.hash }.into()),
+            None => Ok((review, context)),
         }
-        Ok(files)
     }
 
-    /// Returns the rows for the library's newly listed `files`, and for the user's collections that
-    /// `session` lists and that have no row.
-    pub(super) fn find_origins<'a>(
-        &self,
-        title: &str,
-        session: &EditingSession,
-        files: impl Iterator<Item = &'a FileInfo>,
-    ) -> Vec<(OriginKey, Option<Origin>)> {
-        let (names, origins) = (LibraryNames::new(&self.library), self.origins.lock());
-        let to_key = |hash| (title.to_owned(), hash);
-        let collections = names.list_collection_origins(|&hash| {
-            session.editor.is_listed(&hash) && !origins.0.contains_key(&to_key(hash))
-        });
-        // A collection has the paths of the time at which it was created.
-        let members = BTreeSet::from_iter(collections.iter().flat_map(|(_, it)| it.iter_hashes()));
-        let recordings = files.map(|file| {
-            let origin = names.find_new_origin(file, None, members.contains(&file.hash));
-            (file.hash, origin.unwrap_or_else(|| Origin::from_chosen_path(file)))
-        });
-        recordings.chain(collections).map(|(hash, origin)| (to_key(hash), Some(origin))).collect()
-    }
-
-    /// Stores a row for each file of the restored `catalog` that is in the library or `deposited`.
-    /// The disk that knew where its path came from may be lost.
-    pub(super) fn restore_origins(
-        &self,
-        title: &str,
-        catalog: &Catalog,
-        deposited: &BTreeSet<ContentHash>,
-    ) -> Result<(), Error> {
-        let (shards, names) = (self.open_shards()?, LibraryNames::new(&self.library));
-        let (origins, mut rows) = (self.origins.lock().0.clone(), Vec::new());
-        for shard_hash in catalog.iter_file_shards() {
-            for file in convert_result(shards.read_shard(&shard_hash), shards)?.files() {
-                let key = (title.to_owned(), file.hash);
-                if FileKind::from_name(&file.name) == FileKind::Recording {
-                    let is_own = deposited.contains(&file.hash)
-                        || self.library.find_entry(&file.hash).is_some();
-                    let origin = names.find_new_origin(file, origins.get(&key), is_own);
-                    rows.extend(origin.map(|it| (key, Some(it))));
-                }
+    fn review_catalogs(&self) -> Result<(Review, Context), Error> {
+        let (undecided, retractions, context) = self.read_editions(|editions| {
+            let mut cached = self.retractions.lock();
+            let scan = self.scan_catalogs()?;
+            let undecided = Vec::from_iter(scan.iter_undecided().cloned());
+            let mut listed = BTreeMap::<_, Vec<_>>::new();
+            for (title, file) in scan.iter_collections() {
+                listed.entry(title.to_owned()).or_default().push(file.clone());
             }
-        }
-        self.origins.lock().commit_rows(&self.directory, rows)
-    }
-
-    /// Replaces the rows of the `renamed` files, and erases those that `session` does not list.
-    pub(super) fn replace_origins(
-        &self,
-        title: &str,
-        session: &EditingSession,
-        renamed: &[FileInfo],
-    ) -> Result<(), Error> {
-        let (names, mut origins) = (LibraryNames::new(&self.library), self.origins.lock());
-        let to_row = |file: &FileInfo| ((title.to_owned(), file.hash), names.find_origin(file));
-        let unlisted = (origins.0.keys())
-            .filter(|(catalog, hash)| catalog == title && !session.editor.is_listed(hash));
-        let rows =
-            Vec::from_iter(renamed.iter().map(to_row).chain(unlisted.map(|it| (it.clone(), None))));
-        if !rows.is_empty() {
-            origins.commit_rows(&self.directory, rows)?;
-            self.library.announce_catalog_change();
-        }
-        Ok(())
-    }
-
-    /// It also makes the origins agree with the shards, as after a restore or an upgrade.
-    fn review_shards(&self) -> Result<Vec<OutdatedEntry>, Error> {
-        let (shards, names) = (self.open_shards()?, LibraryNames::new(&self.library));
-        let collections = BTreeMap::from_iter(names.list_collection_origins(|_| true));
-        // The deposit's thread must not wait for the shards. The caller excludes any writer.
-        let mut unlisted = self.origins.lock().0.clone();
-        let (mut entries, mut rows) = (Vec::new(), Vec::new());
-        for edition in self.list_editions() {
-            let (title, catalog) = (&edition.announcement.title, decode_catalog(edition.body())?);
-            for shard_hash in catalog.iter_file_shards() {
-                for file in convert_result(shards.read_shard(&shard_hash), shards)?.files() {
-                    let key = (title.clone(), file.hash);
-                    let old_origin = unlisted.remove(&key);
-                    let new_origin = match (&old_origin, FileKind::from_name(&file.name)) {
-                        (Some(_), FileKind::Collection) => None,
-                        (None, FileKind::Collection) => collections.get(&file.hash).cloned(),
-                        (old, _) => names.find_new_origin(file, old.as_ref(), false),
-                    };
-                    rows.extend(new_origin.clone().map(|it| (key, Some(it))));
-                    let origin = new_origin.or(old_origin);
-                    let outdated_origin = origin.filter(|it| !names.is_current(it));
-                    if outdated_origin.is_some() || self.library.needs_unlisting(&file.hash) {
-                        let renamed = outdated_origin.and_then(|it| names.rename_file(file, &it));
-                        entries.push(OutdatedEntry {
-                            catalog: title.clone(),
-                            hash: file.hash,
-                            path: join_path(&file.directory, &file.name),
-                            new_path: renamed.map(|it| join_path(&it.directory, &it.name)),
-                        });
-                    }
+            let (statements, context) = (scan.list_statements(), scan.context.clone());
+            // The deposit's thread must not wait for the rest.
+            drop(scan);
+            let hashes = editions.iter().map(|edition| edition.announcement.hash).collect();
+            let inputs = Some((hashes, context.clone()));
+            if cached.inputs != inputs {
+                let mut retractions = Vec::new();
+                for edition in editions {
+                    let files = listed.remove(&edition.announcement.title).unwrap_or_default();
+                    retractions.extend(self.find_retractions(
+                        edition,
+                        &files,
+                        &statements,
+                        &context,
+                    )?);
                 }
+                *cached = CachedRetractions { inputs, retractions };
             }
+            Ok((undecided, cached.retractions.clone(), context))
+        })?;
+        let lists = std::cell::LazyCell::new(|| self.library.list_deposit_lists());
+        let mut review = Review::new();
+        for UndecidedEntry { catalog, file, findings } in undecided {
+            let comparison =
+                Comparison { library: &self.library, context: &context, title: &catalog };
+            let mut entry = OutdatedEntry::new(&catalog, &file, OutdatedCause::Library);
+            if get_title(&file).is_some() {
+                entry.successor = find_successor(&comparison, &file, &lists);
+            } else if self.library.has_pending_copy(&file.hash) {
+                entry.cause = OutdatedCause::Pending;
+            } else {
+                entry.new_path = comparison.find_new_path(&file, &findings);
+            }
+            review.insert((catalog, file.hash), (entry, findings));
         }
-        rows.extend(unlisted.into_keys().map(|key| (key, None)));
-        if !rows.is_empty() {
-            self.origins.lock().commit_rows(&self.directory, rows)?;
-            self.library.announce_catalog_change();
+        for Retraction { entry: UndecidedEntry { catalog, file, findings }, new_path, is_own } in
+            retractions
+        {
+            let comparison =
+                Comparison { library: &self.library, context: &context, title: &catalog };
+            if is_own && comparison.is_known(&file.hash) {
+                continue;
+            }
+            let entry = match get_title(&file) {
+                Some(_) => OutdatedEntry {
+                    successor: find_successor(&comparison, &file, &lists),
+                    ..OutdatedEntry::new(&catalog, &file, OutdatedCause::Catalog)
+                },
+                None => OutdatedEntry {
+                    new_path,
+                    ..OutdatedEntry::new(&catalog, &file, OutdatedCause::Publisher)
+                },
+            };
+            review
+                .entry((catalog, file.hash))
+                .or_insert((entry, Findings::new()))
+                .1
+                .extend(findings);
         }
-        entries.sort_unstable_by(|left, right| {
-            (&left.catalog, &left.path).cmp(&(&right.catalog, &right.path))
-        });
-        Ok(entries)
+        Ok((review, context))
+    }
+}
+
+impl OutdatedEntry {
+    /// Returns whether a publisher's edition has outdated it, and nothing that the user did.
+    pub fn is_changed_by_publisher(&self) -> bool {
+        self.cause == OutdatedCause::Publisher
+    }
+
+    /// Returns whether a command should change it only if the user names its hash.
+    pub fn needs_hash(&self) -> bool {
+        matches!(self.cause, OutdatedCause::Pending | OutdatedCause::Publisher)
+    }
+
+    /// Returns its cause in English, unless that is a change of the library.
+    pub fn describe_cause(&self) -> Option<&'static str> {
+        Some(match self.cause {
+            OutdatedCause::Library => return None,
+            OutdatedCause::Pending => {
+                "another file has its name; accept its new name to rename it instead"
+            }
+            OutdatedCause::Publisher if self.new_path.is_some() => "renamed by its publisher",
+            OutdatedCause::Publisher => "retracted by its publisher",
+            OutdatedCause::Catalog => "it names a file that the catalog has withdrawn",
+        })
+    }
+
+    fn new(catalog: &str, file: &FileInfo, cause: OutdatedCause) -> Self {
+        let (catalog, path) = (catalog.to_owned(), format_listed_path(file));
+        Self { catalog, hash: file.hash, path, new_path: None, successor: None, cause }
+    }
+}
+
+/// Returns the edition among the user's `lists` that follows the listed edition `file`, and is not
+/// outdated itself. A later one than that may wait for its release.
+fn find_successor(
+    comparison: &Comparison<'_>,
+    file: &FileInfo,
+    lists: &[DepositList],
+) -> Option<ContentHash> {
+    let listed = Announcement::from_file(file)?;
+    let successors = lists.iter().filter(|list| {
+        let is_newer = |edition: Announcement| {
+            edition.to_stable_link() == listed.to_stable_link() && edition.serial > listed.serial
+        };
+        let is_current = |collection: Collection| {
+            let members = collections::list_members(&collection);
+            comparison.compare_collection(&list.file, true, Some(&members)).is_empty()
+        };
+        list.file.name == file.name
+            && !list.members.is_empty()
+            && list.state != ListState::Hidden
+            && Announcement::from_file(&list.file).is_some_and(is_newer)
+            && Collection::parse(&list.content).is_ok_and(is_current)
+    });
+    successors.min_by_key(|list| !list.replaces.contains(&file.hash)).map(|list| list.file.hash)
+}
+
+impl CommandListener for Catalogs {
+    fn prepare(&self, effect: &CommandEffect, changes: &mut Changeset) {
+        let mut removals =
+            Vec::from_iter(effect.removed_titles.iter().map(|it| Removal::from_title(it)));
+        if !effect.deleted.is_empty() {
+            // Delete erases every record of a download, unless a catalog publishes it or may do so.
+            let scan = self.scan_catalogs();
+            let listed =
+                scan.map_or(effect.deleted.clone(), |scan| scan.select_listed(&effect.deleted));
+            removals.extend(listed.into_iter().map(Removal::Content));
+        }
+        self.records.add_removals(removals, changes);
     }
 }

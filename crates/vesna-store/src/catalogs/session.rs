@@ -28,8 +28,15 @@ pub struct CatalogChange {
     pub has_priority: bool,
     /// The files to withdraw. Each must be listed, unless the catalog has a dropped slot.
     pub removed: Vec<ContentHash>,
-    /// The outdated recordings that get the paths which the library gives them now.
-    pub renamed: Vec<ContentHash>,
+    /// The listed recordings that get other paths, and those paths.
+    pub renamed: Vec<(ContentHash, String)>,
+    /// The contents of the collections in `added` and `announcements`, and of earlier listed ones.
+    pub collections: Vec<Vec<u8>>,
+    /// The new and the renamed files whose paths the user has chosen, whatever the library calls them.
+    pub chosen: Vec<ContentHash>,
+    /// The files that the library had already excluded when the user named them. No other excluded
+    /// file is listed.
+    pub relisted: Vec<ContentHash>,
     /// The user's files that wait for a time. They displace no edition. A change that has `removed`
     /// leaves them out, but does not withdraw them, so `added` lists them again.
     pub embargoed: Vec<ContentHash>,
@@ -47,6 +54,9 @@ pub struct CatalogUpdate {
     pub removed_count: usize,
     /// The number of files that were left out, and have to be added again.
     pub postponed_count: usize,
+    /// The number of files that were not listed, since the library has withdrawn or replaced them,
+    /// or a file that they name.
+    pub skipped_count: usize,
 }
 
 pub(super) struct EditingSession {

@@ -47,6 +47,7 @@ impl Sources {
         has_custodian: bool,
     ) -> Self {
         library.keep_edition_history(has_custodian);
+        library.add_listener(Arc::<Catalogs>::downgrade(&catalogs));
         Self {
             library,
             catalogs,

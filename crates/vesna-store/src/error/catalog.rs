@@ -26,6 +26,10 @@ pub enum CatalogError {
     CatalogShardsNotFound { count: usize },
     #[error("a catalog was changed while the restore fetched its shards; repeat the restore")]
     CatalogChangedDuringRestore,
+    #[error(
+        "the file {hash} was withdrawn or replaced meanwhile; repeat the command, which skips it"
+    )]
+    CatalogFileExcluded { hash: ContentHash },
     #[error("the catalog is damaged, or needs a newer version of Vesna")]
     CatalogMalformed,
     #[error("the file {hash} has no name, or an impossible size")]
@@ -58,6 +62,7 @@ impl CatalogError {
             | Self::CatalogLacksFile { .. } => ErrorKind::NotFound,
             Self::CatalogTitleTaken { .. }
             | Self::CatalogIncomplete
+            | Self::CatalogFileExcluded { .. }
             | Self::CatalogChangedDuringRestore
             | Self::MirrorKeyLost { .. }
             | Self::CatalogOverPlannedSize { .. } => ErrorKind::Conflict,

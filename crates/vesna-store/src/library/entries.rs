@@ -101,12 +101,14 @@ impl Library {
         table.find_exclusion(hash).is_none() && !table.rules().is_embargoed(hash)
     }
 
+    /// Returns whether `hash` is withdrawn or replaced.
+    pub(crate) fn is_content_excluded(&self, hash: &ContentHash) -> bool {
+        self.table.read().find_exclusion(hash).is_some()
+    }
+
     /// Returns whether `hash` is excluded, and the user has not chosen to keep it in own catalogs.
     pub(crate) fn needs_unlisting(&self, hash: &ContentHash) -> bool {
-        self.table
-            .read()
-            .find_exclusion(hash)
-            .is_some_and(|exclusion| exclusion.is_withdrawal() && !exclusion.is_kept_listed)
+        self.table.read().find_exclusion(hash).is_some_and(|exclusion| !exclusion.is_kept_listed)
     }
 
     /// Records that own catalogs go on listing those of `hashes` that are excluded.

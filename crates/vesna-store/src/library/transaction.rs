@@ -42,6 +42,10 @@ pub struct CommandEffect {
     pub is_auto: bool,
     /// The contents whose entries it replaces or erases without excluding them.
     pub replaced: Vec<ContentHash>,
+    /// Those of `replaced` that were downloads, which it has deleted.
+    pub deleted: Vec<ContentHash>,
+    /// The titles that no collection of the user's has any more.
+    pub removed_titles: Vec<String>,
     /// The contents that it excludes.
     pub withdrawn: Vec<ContentHash>,
     /// Those of `withdrawn` that the command has read in full.

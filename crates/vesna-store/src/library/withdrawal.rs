@@ -428,6 +428,7 @@ impl Library {
             if let Some(entry) = entry {
                 transaction.entries.push((key, None));
                 transaction.effect.replaced.push(entry.hash);
+                transaction.effect.deleted.push(entry.hash);
             }
             let shares = transaction.rules.iter_enclosing_shares(path);
             roots.extend(shares.map(|share| share.path.clone()));

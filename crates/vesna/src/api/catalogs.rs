@@ -97,6 +97,10 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/catalogs/add", post(add_files).layer(DefaultBodyLimit::max(MAX_ADDITION_LEN)))
         .route("/api/catalogs/remove", post(remove_files).layer(LIST_BODY_LIMIT))
         .route("/api/catalogs/review", get(get_review).post(decide_entries).layer(LIST_BODY_LIMIT))
+        .route(
+            "/api/catalogs/review/shown",
+            get(get_shown_entries).post(set_shown_entries).layer(LIST_BODY_LIMIT),
+        )
         .route("/api/catalogs/health", get(get_health).post(start_check).delete(stop_check))
         .route("/api/catalogs/restore", post(restore_catalog))
 }
@@ -116,8 +120,10 @@ async fn add_files(app: App, Input(request): Input<CatalogAddition>) -> JsonResu
     let CatalogAddition { catalog, links, files, withdrawn, priority } = request;
     let links =
         links.iter().map(|text| Link::find_all(text)).collect::<Result<Vec<_>, _>>()?.concat();
+    let chosen = files.iter().map(|file| file.hash).collect();
     let (added, named) = if withdrawn { (Vec::new(), files) } else { (files, Vec::new()) };
-    let change = CatalogChange { added, named, has_priority: priority, ..CatalogChange::default() };
+    let change =
+        CatalogChange { added, named, chosen, has_priority: priority, ..CatalogChange::default() };
     Ok(Json(app.node.update_catalog(catalog, links, change).await?))
 }
 
@@ -131,6 +137,14 @@ async fn remove_files(
 
 async fn get_review(app: App) -> JsonResult<CatalogReview> {
     Ok(Json(CatalogReview { entries: app.node.list_outdated_entries().await? }))
+}
+
+async fn get_shown_entries(app: App) -> JsonResult<CatalogReview> {
+    Ok(Json(CatalogReview { entries: Vec::from_iter(app.node.list_shown_entries().await?) }))
+}
+
+async fn set_shown_entries(app: App, Input(review): Input<CatalogReview>) -> JsonResult<()> {
+    Ok(Json(app.node.set_shown_entries(review.entries.into_iter().collect()).await?))
 }
 
 async fn decide_entries(

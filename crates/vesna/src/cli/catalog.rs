@@ -54,7 +54,7 @@ pub(super) enum CatalogCommand {
         #[arg(long, value_name = "TITLE")]
         catalog: Option<String>,
     },
-    /// List the entries that you have withdrawn, replaced or renamed in your library, or decide on them
+    /// List the entries that you or their publishers have withdrawn, replaced or renamed, or decide on them
     Review(review::ReviewArguments),
     /// List your catalogs, with their links
     List,
@@ -102,6 +102,14 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
         }
         CatalogCommand::Add(arguments) => {
             let update = add_files(client, arguments)?;
+            if update.skipped_count > 0 {
+                print_notice(format_args!(
+                    "Skipped {} that you have withdrawn or replaced, or whose edition names such a \
+                     file. `vesna collection create` signs a current edition, and `vesna catalog \
+                     add HASH` or --withdrawn lists a withdrawn file.",
+                    format_count(update.skipped_count as u64, "file")
+                ));
+            }
             let files = format_count(update.added_count as u64, "file");
             format.print_outcome(
                 &update,
@@ -143,7 +151,7 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
 fn print_removal_notices(client: &Client, postponed_count: usize) -> Result<()> {
     print_notice(
         "Listeners see the names until mirrors have copied this edition, so leave the node \
-         running. Each mirror hides at most 5% of its copies, or one file, in 30 days.",
+         running until `vesna catalog health --sample 1` counts copies of it. Each mirror hides at most 5% of its copies, or one file, in 30 days.",
     );
     if postponed_count > 0 {
         print_notice(format_args!(
@@ -161,13 +169,14 @@ fn add_files(client: &Client, arguments: AddArguments) -> Result<CatalogUpdate> 
     let mut results = ResultReader::open(files_path.as_deref())?;
     let mut request =
         CatalogAddition { catalog, links, files: results.read_batch()?, withdrawn, priority };
-    let mut added_count = 0;
+    let (mut added_count, mut skipped_count) = (0, 0);
     loop {
         let update: CatalogUpdate = client.post("catalogs/add", &request)?;
         added_count += update.added_count;
+        skipped_count += update.skipped_count;
         (request.links, request.files) = (Vec::new(), results.read_batch()?);
         if request.files.is_empty() {
-            return Ok(CatalogUpdate { added_count, ..update });
+            return Ok(CatalogUpdate { added_count, skipped_count, ..update });
         }
     }
 }

@@ -23,5 +23,7 @@ pub(super) fn list_entries(client: &Client) -> Result<Vec<OutdatedEntry>> {
 
 pub(super) fn describe_count(entries: &[OutdatedEntry]) -> String {
     let files = format_count(entries.len() as u64, "file");
-    format!("your catalog still lists {files} that you have withdrawn, replaced or renamed")
+    format!(
+        "your catalog still lists {files} that you or a publisher have withdrawn, replaced or renamed"
+    )
 }

@@ -75,3 +75,14 @@ fn files_that_the_custodian_has_not_released_are_not_searched_for() {
     let health = check_health(&maintainer, &[]);
     assert!(health["planned_file_count"] == 0 && health["unreleased_shard_count"] == 1, "{health}");
 }
+
+#[test]
+fn check_shows_whether_a_mirror_has_the_edition_with_a_removal() {
+    let [maintainer, mirror] = start_line();
+    let (link, hash) = (create_catalog(&maintainer), maintainer.share_file("1.mp3", b"1"));
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    maintainer.expect_success(&["catalog", "remove", &hash]);
+    assert_eq!(check_health(&maintainer, &[])["edition_copy_count"], 1);
+    start_mirror(&mirror, &link);
+    wait_until(|| check_health(&maintainer, &[])["edition_copy_count"] == 2);
+}

@@ -1,5 +1,8 @@
 //! A catalog follows its maintainer's library only by the maintainer's decision.
 
+mod editions;
+mod model;
+
 use std::fs;
 
 use crate::api::send_as_owner;
@@ -10,6 +13,7 @@ use crate::deposit_withdrawals::{restore_backup, wait_until_complete};
 use crate::deposits::{get_status, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::mirror::get_mirror_status;
+use crate::upgrade::{assert_same_fields, extract_archive, read_objects};
 
 /// Runs a withdrawal, which must take effect, and fail because a catalog still lists its files.
 pub(crate) fn expect_undecided(node: &TestNode, arguments: &[&str]) {
@@ -365,17 +369,13 @@ fn directory_that_a_shard_cuts_is_outdated_only_by_a_rename() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the review omits")]
-fn known_issue_review_misses_a_rename_between_a_restore_and_the_first_share() {
+fn review_finds_a_rename_between_a_restore_and_the_first_share() {
     let [publisher, restored] = &start_line();
     let link = create_catalog(publisher);
     publisher.expect_success(&["catalog", "add", &publisher.share_file("Ivanov.mp3", b"1")]);
     restored.expect_success(&["catalog", "restore", &link]);
     restored.share_file("Anonymous.mp3", b"1");
-    let paths = list_outdated_paths(restored);
-    restored.expect_success(&["catalog", "restore", &link]);
     assert_eq!(list_outdated_paths(restored), ["Ivanov.mp3 > Anonymous.mp3"]);
-    assert!(!paths.is_empty(), "known issue: the review omits the rename of Ivanov.mp3");
 }
 
 #[test]
@@ -391,4 +391,87 @@ fn removed_file_that_is_added_again_has_its_new_name_while_it_is_missing() {
     publisher.expect_success(&["share", "add", "radio"]);
     publisher.expect_success(&["catalog", "add", &hash]);
     assert_eq!(list_names(listener, &[&link]), ["Anonymous.mp3"]);
+}
+
+#[test]
+fn decision_without_hashes_holds_only_for_the_entries_that_were_shown() {
+    let (node, [hash, _]) = list_own_files();
+    rename_file(&node, "radio/News/1.mp3", "radio/News/one.mp3");
+    let body = serde_json::json!({ "path": node.resolve_path("radio/News/2.mp3") }).to_string();
+    send_as_owner(&node, "POST /api/shares/remove", &[], &body);
+    expect_undecided(&node, &["catalog", "review", "--apply"]);
+    assert_eq!(count_listed_files(&node), 2);
+
+    let body = serde_json::json!({ "path": node.resolve_path("radio/News/one.mp3") }).to_string();
+    send_as_owner(&node, "POST /api/shares/remove", &[], &body);
+    expect_undecided(&node, &["catalog", "review", "--apply", &hash]);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert_eq!(count_listed_files(&node), 0);
+}
+
+#[test]
+fn file_whose_name_another_has_taken_is_not_unlisted_while_its_new_name_is_pending() {
+    let (node, _) = list_own_files();
+    let [old_path, new_path] = ["radio/News/1.mp3", "radio/News/one.mp3"];
+    fs::rename(node.resolve_path(old_path), node.resolve_path(new_path)).unwrap();
+    node.write_file(old_path, b"another episode");
+    node.expect_success(&["share", "accept", old_path]);
+    wait_until(|| node.query_json(&["catalog", "review"])[0]["cause"] == "pending");
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert_eq!(count_listed_files(&node), 2);
+    node.expect_success(&["share", "accept", new_path]);
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3 > News/one.mp3"]);
+}
+
+#[test]
+fn restored_edition_with_the_old_version_of_an_edited_file_needs_a_decision() {
+    let [publisher, mirror] = &start_line();
+    let hash = publisher.share_file("interview.mp3", b"uncut");
+    let link = create_catalog(publisher);
+    let update = publisher.query_json(&["catalog", "add", &hash]).remove(0);
+    start_mirror(mirror, &link);
+    wait_for_mirror(mirror, "copy_count", 1);
+    mirror.expect_success(&["mirror", "follow", &link]);
+    publisher.share_file("interview.mp3", b"redacted");
+    publisher.expect_success(&["catalog", "review", "--apply"]);
+    publisher.expect_success(&["catalog", "restore", &get_text(&update, "hash")]);
+    assert_eq!(list_outdated_paths(publisher), ["interview.mp3"]);
+}
+
+#[test]
+fn deleted_download_is_outdated() {
+    let [holder, maintainer] = &start_line();
+    let hash = holder.share_file("interview.mp3", b"interview");
+    maintainer.share_file("other.mp3", b"other");
+    maintainer.expect_success(&["get", &hash, "--output", "radio/interview.mp3"]);
+    maintainer.expect_success(&["share", "accept", "radio/interview.mp3"]);
+    create_catalog(maintainer);
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    let id = maintainer.query_json(&["download", "list"])[0]["id"].to_string();
+    expect_undecided(maintainer, &["download", "delete", &id]);
+    assert_eq!(list_outdated_paths(maintainer), ["interview.mp3"]);
+}
+
+#[test]
+fn upgrade_from_311cb78_keeps_each_decision_and_each_open_question() {
+    const ROOT: &str = "/tmp/vesna-fixture-311cb78-catalog";
+    let _lock_file = extract_archive("311cb78-catalog", ROOT);
+    let mut node = TestNode::adopt(format!("{ROOT}/maintainer").into());
+    let expected = read_objects(&node, "review.jsonl");
+    assert_eq!(expected.len(), 7);
+    // The second start reads the migrated rows.
+    for _ in 0..2 {
+        node.run(&[]);
+        node.wait_for_indexing();
+        let entries = node.query_json(&["catalog", "review"]);
+        assert_same_fields(&entries, &expected, &["catalog", "hash", "path", "new_path"]);
+        node.stop_process();
+    }
+    node.run(&[]);
+    list_outdated_paths(&node);
+    node.expect_success(&["catalog", "review", "--keep"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    rename_file(&node, "radio/chosen.wav", "radio/any.wav");
+    rename_file(&node, "radio/kept-anonymous.wav", "radio/witness.wav");
+    assert_eq!(list_outdated_paths(&node), ["kept-renamed.wav > witness.wav"]);
 }

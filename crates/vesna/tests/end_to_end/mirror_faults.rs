@@ -370,6 +370,8 @@ fn mirror_keeps_a_file_that_an_outdated_maintainer_omits_but_not_one_that_is_rol
     maintainer.run(&[]);
     maintainer.wait_for_friends();
     let hashes = ["2.mp3", "3.mp3"].map(|name| maintainer.share_file(name, name.as_bytes()));
+    maintainer.expect_failure(&["catalog", "add", &hashes[0]], "restored or copied");
+    maintainer.expect_success(&["catalog", "restore", &link]);
     maintainer.expect_success(&["catalog", "add", &hashes[0], &hashes[1]]);
     mirror.run(&[]);
     mirror.wait_for_friends();

@@ -19,7 +19,7 @@ pub(crate) fn list_files(maintainer: &TestNode, files: &[(String, Vec<u8>)]) {
         json!({ "hash": compute_hash(content), "name": name, "size": content.len() }).to_string()
     });
     maintainer.write_file("files.jsonl", Vec::from_iter(lines).join("\n").as_bytes());
-    maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    maintainer.expect_success(&["catalog", "add", "--withdrawn", "--files", "files.jsonl"]);
 }
 
 /// Returns `count` files of `len` bytes.

@@ -46,6 +46,10 @@ export async function openCatalogReview() {
   const list = createElement("ul", { className: "preview-list", tabIndex: 0 });
   list.append(...entries.slice(0, MAX_SHOWN_COUNT).map(createEntryRow));
   const count = entries.length - MAX_SHOWN_COUNT;
+  // A decision unlists only what was shown. The alert stays for the other entries.
+  const decided = entries.filter(
+    (entry, index) => index < MAX_SHOWN_COUNT || entry.new_path !== null,
+  );
   if (count > 0) list.append(createElement("li", {}, translate("picker.more", { count })));
   const select = createElement(
     "select",
@@ -66,7 +70,8 @@ export async function openCatalogReview() {
       submitLabel: "review.submit",
       async onSubmit() {
         const decision = select.value;
-        const { postponed_count: count } = await sendRequest("POST", PATH, { decision, entries });
+        const body = { decision, entries: decided };
+        const { postponed_count: count } = await sendRequest("POST", PATH, body);
         refreshLibrary();
         if (decision === "keep") return dialog.close();
         dialog.show(
@@ -80,11 +85,13 @@ export async function openCatalogReview() {
 }
 
 /** @param {OutdatedEntry} entry */
-function createEntryRow({ catalog, path, new_path }) {
-  const text = translate(new_path === null ? "review.unlist" : "review.rename", {
+function createEntryRow({ catalog, path, new_path, successor, cause }) {
+  const removal = successor === null ? "review.unlist" : "review.replace";
+  const text = translate(new_path === null ? removal : "review.rename", {
     title: sanitizeText(catalog),
     path: sanitizeText(path),
     newPath: sanitizeText(new_path ?? ""),
   });
-  return createElement("li", {}, text);
+  const reason = cause === "library" ? "" : ` (${translate(`review.cause.${cause}`)})`;
+  return createElement("li", {}, text + reason);
 }

@@ -302,6 +302,15 @@ fn withdrawals_beyond_a_twentieth_stay_offered() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: withdrawn files are offered")]
+fn known_issue_large_withdrawal_stays_offered_by_mirrors() {
+    let mut testbed = Testbed::with_copies(100);
+    testbed.remove_files(0..10, true);
+    testbed.run_for(DAY);
+    assert_eq!(testbed.count_offered(0..10), 0, "known issue: withdrawn files are offered");
+}
+
+#[test]
 fn quota_of_nine_tenths_of_a_full_catalog_is_used_whole() {
     // With one shard for each of these small files, the catalog takes 114 footprints.
     let mut testbed = Testbed::new(105, 100);

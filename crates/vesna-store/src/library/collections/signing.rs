@@ -3,11 +3,14 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use vesna_proto::ContentHash;
+
 use super::following::to_statement_link;
 use super::offering::Offering;
 use super::record::{Record, StoredEdition};
 use super::storage::Ending;
 use crate::collection::Signer;
+use crate::error::CatalogError;
 use crate::library::Library;
 use crate::{
     Announcement, Collection, Edition, EditionKind, EditionTotals, Error, PublisherError,
@@ -16,14 +19,18 @@ use crate::{
 
 impl Library {
     /// Signs `body` as the next edition of the catalog `title`, and offers that instead of the
-    /// last, durably.
+    /// last, durably. It fails if one of `disclosed_hashes`, which it newly names, is excluded by now.
     pub fn publish_catalog(
         &self,
         title: &str,
         totals: EditionTotals,
         body: &[u8],
+        disclosed_hashes: &[ContentHash],
     ) -> Result<Edition, Error> {
         self.sign_offerings(Ending::Replaced, |_, offerings| {
+            if let Some(&hash) = disclosed_hashes.iter().find(|it| self.is_content_excluded(it)) {
+                return Err(CatalogError::CatalogFileExcluded { hash }.into());
+            }
             let previous = offerings
                 .extract_if(.., |offering| {
                     offering.path().is_none() && offering.is_edition_of(title)
@@ -225,7 +232,7 @@ impl Offering {
         })
     }
 
-    fn to_edition(&self) -> Option<Edition> {
+    pub(super) fn to_edition(&self) -> Option<Edition> {
         Edition::new(self.get_own()?.clone(), &self.record.edition.content[..]).ok()
     }
 

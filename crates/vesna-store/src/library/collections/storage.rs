@@ -183,6 +183,13 @@ fn describe_effect(
     let (old_hashes, hashes) = (list_hashes(old_offerings), list_hashes(offerings));
     effect.accepted.extend(hashes.difference(&old_hashes));
     effect.named.extend(hashes.difference(&old_hashes));
+    let list_titles = |offerings: &[Arc<Offering>]| -> BTreeSet<String> {
+        let collections = offerings.iter().filter(|own| own.is_own() && own.path().is_some());
+        collections.map(|own| own.record.title.clone()).collect()
+    };
+    effect
+        .removed_titles
+        .extend(list_titles(old_offerings).difference(&list_titles(offerings)).cloned());
     let dropped = old_hashes.difference(&hashes);
     if matches!(ending, Ending::Replaced | Ending::Created) {
         effect.replaced.extend(dropped);

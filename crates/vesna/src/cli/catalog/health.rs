@@ -82,6 +82,12 @@ fn describe_health(health: &CatalogHealth) -> Vec<String> {
         format_count(health.shard_count as u64, "shard"),
         if health.is_running { " so far" } else { "" },
     )];
+    match health.edition_copy_count {
+        Some(count @ 2..) => lines.push(format!("Online copies of the current edition: {count}.")),
+        Some(_) => lines
+            .push("At most one node has the current edition, so leave this one running.".into()),
+        None => {}
+    }
     if let count @ 1.. = health.shard_count - sampled_shard_count {
         lines
             .push(format!("Not sampled, and so unknown: {}.", format_count(count as u64, "shard")));

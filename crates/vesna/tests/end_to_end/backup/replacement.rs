@@ -135,6 +135,8 @@ fn restore_keeps_a_catalog_that_no_mirror_has() {
     // A change reads the shards.
     node.expect_success(&["friend", "restore", "--direct", "next"]);
     node.wait_for_friends();
+    // No mirror can confirm that the restored node has the newest edition, so the user does.
+    node.expect_success(&["catalog", "restore", expected[0]["stable_link"].as_str().unwrap()]);
     node.expect_success(&["catalog", "add", &node.share_file("b.mp3", b"b")]);
     assert_eq!(node.query_json(&["catalog", "list"])[0]["file_count"], 2);
 }

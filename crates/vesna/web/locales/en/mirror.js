@@ -82,13 +82,17 @@ export const MIRROR = {
   "error.mirror_import_unreadable": "The folder {path} cannot be read.",
 
   "review.alert":
-    "Your catalog still lists files that you have withdrawn, replaced or renamed: {count}.",
+    "Your catalog still lists files that you or a publisher have withdrawn, replaced or renamed: {count}.",
   "review.open": "Decide",
   "review.title": "Change your catalog too?",
   "review.text":
     "Listeners still see these names, and mirrors still send these files. Your catalog would change so:",
   "review.unlist": "In “{title}”, unlist {path}",
   "review.rename": "In “{title}”, rename {path} to {newPath}",
+  "review.replace": "In “{title}”, replace {path} by its next edition",
+  "review.cause.pending": "another file has its name; share its new name to rename it instead",
+  "review.cause.publisher": "changed by its publisher",
+  "review.cause.catalog": "it names a file that the catalog has withdrawn",
   "review.consequences":
     "Mirrors delete an unlisted recording, which may be its last copy. They keep a renamed one.",
   "review.custodian":
@@ -137,6 +141,8 @@ export const MIRROR = {
   "error.mirror_not_ready": "The mirror is still starting or reading its catalog. Try again later.",
   "error.catalog_exists_elsewhere":
     "Your key has signed a newer edition of this catalog than this node has. Restore that one.",
+  "error.catalog_unconfirmed":
+    "This computer’s data were restored or copied, and no mirror or custodian has confirmed that its catalog is the newest. Try again when one is online.",
   "error.catalog_unknown": "You maintain no such catalog.",
   "error.catalog_ambiguous": "You maintain several catalogs. Name one of them.",
   "error.catalog_title_taken":

@@ -47,7 +47,15 @@ import { Resource, downloads, status } from "../../lib/resources.js";
  * @property {number} unlisted_count
  */
 
-/** @typedef {{ catalog: string, hash: string, path: string, new_path: string | null }} OutdatedEntry */
+/**
+ * @typedef {object} OutdatedEntry
+ * @property {string} catalog
+ * @property {string} hash
+ * @property {string} path
+ * @property {string | null} new_path
+ * @property {string | null} successor
+ * @property {"library" | "pending" | "publisher" | "catalog"} cause
+ */
 
 const POLL_INTERVAL_MS = 2000;
 const UNDECIDED_INTERVAL_MS = 15_000;
