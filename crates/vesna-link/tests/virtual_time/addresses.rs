@@ -85,3 +85,17 @@ fn a_friend_in_the_same_public_subnet_brings_no_address_into_a_beacon() {
         assert_eq!(detect_false_dial(&mut network, ends, true), expected, "{prefix_len:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the invite has the hidden interface")]
+fn known_issue_invite_made_before_a_vpn_is_first_up_has_the_hidden_interface() {
+    let mut network = Network::new(1, &[CLEAN_LINE]);
+    let address = SocketAddr::from(([203, 0, 113, 77], 4710));
+    let interface = InterfaceAddress { interface_name: "eth0".into(), address, prefix_len: None };
+    let links = &mut network.nodes[0].links;
+    links.set_interface_addresses(Some(vec![interface]));
+    assert!(
+        !links.list_invite_addresses().contains(&address),
+        "known issue: the invite has the hidden interface"
+    );
+}

@@ -157,3 +157,20 @@ fn damaged_row_in_a_group_is_a_loss_of_its_own_table_only() {
     let damage = directory.load_database_damage().unwrap().unwrap();
     assert_eq!(Vec::from_iter(damage.tables), ["entries"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the master key is kept")]
+fn known_issue_old_passphrase_and_old_copy_open_later_data() {
+    let (root, directory) = create_directory();
+    let key_path = directory.get_file_path("passphrase");
+    let old_key_file = fs::read(&key_path).unwrap();
+    drop(directory);
+    crate::change_passphrase(root.path(), "passphrase", "another one").unwrap();
+    let mut changes = Changeset::default();
+    changes.put(TABLES[0], &1, &"later".to_owned());
+    DataDirectory::open(root.path(), Some("another one")).unwrap().commit(changes).unwrap();
+    fs::write(key_path, old_key_file).unwrap();
+    let rows =
+        DataDirectory::open(root.path(), PASSPHRASE).and_then(|old| old.load_rows(TABLES[0]));
+    assert!(rows.unwrap_or_default().is_empty(), "known issue: the master key is kept");
+}
