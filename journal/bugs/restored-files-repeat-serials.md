@@ -10,6 +10,7 @@ serial is then the time of day. Cost: two more writes for each signature.
 **Open.** An image of the whole file system restores that time too. The node is then exactly as it was, and only the clock or the network
 could tell it otherwise. A serial that grows with the time shows that time, or with a secret offset the interval between two editions. A
 lookup before each signature shows everybody who knows the link when it was signed, which a custodian's delay is meant to hide.
+A friend's record cannot tell it either: the serials of dials follow the clock. Using the exact time once after each start or boot would show it for every daily episode.
 
 **Tests.** `files_are_restored_in_place_on_the_day_of_later_editions`, which failed before, and
-`known_issue_disk_image_is_restored_on_the_day_of_later_editions` in `crates/vesna-store/tests/store/collections.rs`.
+`known_issue_disk_image_repeats_the_serials_of_the_day`.

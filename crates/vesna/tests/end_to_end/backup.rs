@@ -3,6 +3,8 @@
 mod catch_up;
 #[cfg(target_os = "linux")]
 mod crash_points;
+#[cfg(target_os = "linux")]
+mod known_issues;
 mod replacement;
 
 use std::fs;
