@@ -47,6 +47,8 @@ impl Library {
         if former_roots.is_empty() {
             return Ok(());
         }
+        // A share that has kept its path is not another one that has moved.
+        let may_have_moved = former_roots.iter().all(|(former_root, ())| *former_root != root);
         let (mut withdrawn_paths, mut unnamed_paths) =
             (BTreeSet::new(), BTreeSet::<PathBuf>::new());
         let entries = WalkDir::new(&root).into_iter();
@@ -55,7 +57,8 @@ impl Library {
             for (former_root, ()) in &former_roots {
                 let is_anchor = |anchor: &&Path| {
                     anchor != former_root
-                        && (*anchor == root || anchor.file_name() == former_root.file_name())
+                        && ((*anchor == root && may_have_moved)
+                            || anchor.file_name() == former_root.file_name())
                 };
                 for anchor in path.ancestors().filter(is_anchor) {
                     let relative_path = path.strip_prefix(anchor).unwrap_or(path);
