@@ -37,7 +37,7 @@ enum TableRole {
     Account,
 }
 
-/// Every table. A damaged row of one that is not listed counts as a loss in all that sort beside it.
+/// Every table. A damaged row of one that is not listed counts as a loss in all of them.
 const TABLE_ROLES: &[(&str, TableRole)] = &[
     ("accepted_values", TableRole::Independent),
     ("catalog_decisions", TableRole::Independent),
@@ -55,6 +55,7 @@ const TABLE_ROLES: &[(&str, TableRole)] = &[
     ("depositor_lists", TableRole::OwnManifest),
     ("depositor_records", TableRole::OwnManifest),
     ("depositor_retractions", TableRole::OwnManifest),
+    ("directory_moves", TableRole::Independent),
     ("download_disk", TableRole::Independent),
     ("download_offers", TableRole::Independent),
     ("download_tombstones", TableRole::Download),
@@ -62,6 +63,7 @@ const TABLE_ROLES: &[(&str, TableRole)] = &[
     ("editions", TableRole::Independent),
     ("entries", TableRole::KnownFile),
     ("exclusions", TableRole::Restriction),
+    ("former_shares", TableRole::Independent),
     ("imported", TableRole::Independent),
     ("imported_deposit_disks", TableRole::Independent),
     ("known_paths", TableRole::KnownFile),
@@ -78,6 +80,7 @@ const TABLE_ROLES: &[(&str, TableRole)] = &[
     ("saved_catalogs", TableRole::Independent),
     ("shares", TableRole::Share),
     ("unnamed_directories", TableRole::Restriction),
+    ("unread_withdrawals", TableRole::Restriction),
     ("usage", TableRole::Independent),
     ("withdrawn_paths", TableRole::Restriction),
 ];

@@ -143,7 +143,7 @@ impl Salvager<'_> {
             };
             match self.known_tables.iter().any(|name| is_owner(name)) {
                 true => self.mark_tables(is_owner),
-                false => self.has_gap = true,
+                false => self.mark_all_tables(),
             }
             return Ok(());
         };

@@ -292,6 +292,20 @@ fn overwritten_page_costs_at_most_its_rows() {
 }
 
 #[test]
+fn damaged_row_of_an_unknown_table_counts_as_a_lost_withdrawal() {
+    let root = tempfile::tempdir().unwrap();
+    drop(create_directory(root.path(), None, 20));
+    let path = root.path().join("state.vesna");
+    let intact = fs::read(&path).unwrap();
+    let offset = intact.windows(14).position(|window| window == b"interview 0007").unwrap();
+    fs::write(&path, flip_bit(&intact, offset, 0)).unwrap();
+    let directory = DataDirectory::open(root.path(), None).unwrap();
+    let damage = directory.load_database_damage().unwrap().unwrap();
+    assert_eq!(damage.effect, crate::DamageEffect::LibraryPending);
+    assert_eq!(load_sorted(&directory, NAMES).len(), 19);
+}
+
+#[test]
 fn truncated_file_keeps_the_rows_of_its_pages() {
     count_lost_rows(None, 300, |intact| {
         (4 * 4096..intact.len()).step_by(2048).map(|len| intact[..len].to_vec()).collect()
