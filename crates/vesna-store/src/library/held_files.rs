@@ -27,7 +27,7 @@ pub trait DownloadLookup: Send + Sync {
         false
     }
 
-    /// Calls [`Library::rehash_held_file`] for the downloads of `hash`, and returns whether one has it.
+    /// Calls `Library::rehash_held_file` for the downloads of `hash`, and returns whether one has it.
     fn rehash_download(&self, _hash: &ContentHash) -> bool {
         false
     }
