@@ -109,6 +109,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [what-is-offered](what-is-offered.md) | **Superseded** by [allow-list](allow-list.md). One function decided by paths. Its rules for symbolic links and unfinished files remain. |
 | [private-by-content](private-by-content.md) | **Superseded** by [allow-list](allow-list.md). Private files were recognized by their content. |
 | [lost-index](lost-index.md) | **Superseded** by [state-database](state-database.md). A second log kept the private files. |
+| [tag-isolation](tag-isolation.md) | Tags are read in a child process, with limits on memory and time. |
 
 ## Deposits
 
@@ -119,6 +120,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [deposit-glue](deposit-glue.md) | `share remove` deletes a deposited copy only if the local file is intact, and otherwise hides it. |
 | [editions-after-a-restore](editions-after-a-restore.md) | A restored publisher reads its editions back from the custodian. |
 | [deposit-ledger](deposit-ledger.md) | **Superseded** by [deposit-manifest](deposit-manifest.md). A ledger inferred withdrawals. |
+| [release-closure](release-closure.md) | A release takes the corrections and redirects that it needs with it. |
 
 ## Mirrors and catalogs
 
@@ -132,6 +134,8 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [stored-copies-in-memory](stored-copies-in-memory.md) | The descriptions and terms of copies are packed in memory. |
 | [browsing](browsing.md) | A catalog's index is a tree of small content-addressed files. |
 | [mirrors](mirrors.md) | **Superseded** by [catalogs](catalogs.md). Mirrors copied whatever a survey of the network found. |
+| [last-copies](last-copies.md) | Only a command ends a copy that may be the last. |
+| [catalog-review-without-origins](catalog-review-without-origins.md) | The review compares the shards with the library, and does not remember where a name came from. |
 
 ## Downloads
 
@@ -147,6 +151,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [fetching-collections](fetching-collections.md) | A collection is fetched in order, in a small window. Its request for each member is **superseded** by [requests](requests.md). |
 | [collection-directories](collection-directories.md) | A collection owns its directory. Its handling of editions is **superseded** by [requests](requests.md) and [edition-renames](edition-renames.md). |
 | [deleting](deleting.md) | Delete removes what was named, and names the other copies. How it recognized a download is **superseded** by [download-record](download-record.md). |
+| [very-file-deletion](very-file-deletion.md) | Only the very file that the node saved is deleted without a question. |
 
 ## The node and its interfaces
 
@@ -165,6 +170,11 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [starting](starting.md) | One executable starts itself detached, and serves the page before the node exists. |
 | [always-on-box](always-on-box.md) | The service is a user unit, and a client authenticates the node before it sends a passphrase. |
 | [device-access](device-access.md) | Phones get a separate router, whose responses copy only listed fields. |
+| [node-lifetime](node-lifetime.md) | A stopped node owns nothing, and the wipe waits for nothing. |
+| [restore-by-rename](restore-by-rename.md) | A restore commits by one rename. |
+| [damaged-rows](damaged-rows.md) | A damaged row costs only itself, on the side of offering less. |
+| [row-groups](row-groups.md) | An encrypted database hides which table a row belongs to. |
+| [limits-of-hiding](limits-of-hiding.md) | What a proxy, a lock and a passphrase still do not hide. |
 
 ## Testing
 
@@ -180,6 +190,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [module-structure](module-structure.md) | Sibling modules import each other in one direction only, and a lint checks it. |
 | [promise-check](promise-check.md) | An independent check of searches, routes and downloads in 0.3.0, after [the earlier ones](measurements/earlier-promise-checks.md) |
 | [continuous-integration](continuous-integration.md) | CI compiles everything first, and then runs the suites in parallel. |
+| [known-issue-scripts](known-issue-scripts.md) | An open bug has a script on real nodes that is expected to show it. |
 
 ## Measurements
 

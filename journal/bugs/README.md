@@ -6,12 +6,11 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 
 ## Open
 
-[Known issues](../../docs/known-issues.md) says what a user can do about each. These tests are expected to fail, and their names start with `known_issue_`.
+[Known issues](../../docs/known-issues.md) says what a user can do about each. These tests are expected to fail, and are scripts in `tests/known-issues`, or have names that start with `known_issue_`.
 
 | Bug | Test of what remains |
 | --- | --- |
 | [A friend can confirm that a node downloads a file](friend-confirms-a-download.md) | `friend_confirms_that_a_node_downloads_a_file` |
-| [A restored catalog keeps the name of a file that is renamed before it is shared again](restored-catalog-misses-a-rename.md) | `review_misses_a_rename_between_a_restore_and_the_first_share` |
 | [Searches miss files on slow lines](slow-lines-lose-results.md) | `slow_holder_misses_searches_at_the_peak` |
 | [In a busy network, a holder that returned was found after up to 45 minutes](returned-holder-is-found-late.md) | `many_waiting_downloads_find_a_returned_holder_late` |
 | [A policed line moved to TCP that kept failing](policed-line-moves-to-failing-tcp.md) | `trial_of_tcp_interrupts_a_policed_link` |
@@ -26,11 +25,21 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [Thousands of downloads exceeded the bound on memory](waiting-downloads-exceed-memory-limit.md) | `pausing_a_long_list_exceeds_the_memory_bound` |
 | [Withdrawing 40,000 files exceeds the memory bound](large-withdrawal-exceeds-memory-bound.md) | `large_withdrawal_exceeds_the_memory_bound` |
 | [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | `continued_searches_exceed_the_memory_bound_of_a_busy_relay` |
+| [`--auto` takes a renamed file or directory for new](auto-accepts-a-renamed-file.md) | `auto_accepts_an_excerpt_of_a_withdrawn_file` |
+| [A catalog omits the second name of a repeated episode](catalog-omits-the-rerun-of-an-episode.md) | None |
+| [A removal from a catalog waits for the maintainer's own files](catalog-removal-waits-for-own-files.md) | `removal_from_a_catalog_waits_for_a_missing_file`, `kept_withdrawn_file_holds_back_its_catalog` |
+| [An encrypted disk showed what its owner publishes (fixed but for totals)](encrypted-disk-shows-its-tables.md) | `encrypted_database_shows_its_downloads_and_long_rows` |
+| [A friend that missed the news of a proxy dials directly (partly fixed)](friend-that-missed-a-proxy-dials-directly.md) | `friend_that_was_offline_dials_directly_until_a_beacon` |
+| [A list keeps the former name of a withdrawn file](list-keeps-a-former-name.md) | `collection_names_a_deleted_file_until_a_command` |
+| [About 2% of new shards get no mirror by weight](new-shard-has-no-mirror.md) | `some_new_shards_have_no_mirror_before_repair` |
+| [A restored node does not know its user's later decisions](restore-lacks-later-decisions.md) | None |
+| [A restore lists the files of a removal that reached no mirror](restore-undoes-a-removal-that-reached-no-mirror.md) | `restore_undoes_a_removal_that_reached_no_mirror` |
+| [`publish --at` refuses a full date without a confirmed clock](time-needs-an-online-friend.md) | `slow_clock_of_a_sole_friend_delays_an_episode` |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
 
-What remains of these is not planned to be fixed. The [threat model](../../docs/internals/threat-model.md#known-limits) or the subject's page in the manual states each.
+What remains of these is among the known issues too. The [threat model](../../docs/internals/threat-model.md#known-limits) or the subject's page in the manual states each.
 
 ### Anonymity, hostile members and seized keys
 
@@ -86,6 +95,131 @@ What remains of these is not planned to be fixed. The [threat model](../../docs/
 - [A tag that was read in part passed as clean](partly-parsed-tag-passes-as-clean.md)
 - [Checking a passphrase exceeds the bound on memory](passphrase-exceeds-memory-bound.md)
 - [A download limit hid a node's files while most of it was unused](download-limit-starves-searches.md)
+
+## Fixed since 0.3.0
+
+- [The armv7 program completed no download above 2 MB](armv7-program-never-completes-a-download.md)
+- [A batch of stable links starts a thread for each](batch-of-stable-links-starts-a-thread-for-each.md)
+- [The browser's profile kept paths and names after a wipe](browser-profile-keeps-names.md)
+- [`catalog add` listed a file that was withdrawn while it ran](catalog-add-lists-a-file-that-was-withdrawn-meanwhile.md)
+- [A catalog listed the old version of an edited file without a question](catalog-lists-the-old-version-of-an-edited-file.md)
+- [The catalog of a lost working key could not be restored by its link](catalog-of-a-lost-working-key-cannot-be-restored.md)
+- [The catalog's review decided entries that nobody had seen, and made wrong proposals](catalog-review-decides-entries-that-were-not-shown.md)
+- [The catalog's review took a programme's link offline](catalog-review-drops-the-edition-without-its-successor.md)
+- [A restored catalog with `/` in its title missed renames](catalog-title-with-slash-loses-restored-origins.md)
+- [A completed download does not play after a power cut](completed-download-does-not-play-after-a-power-cut.md)
+- [A catalog kept the episode that its publisher had corrected](corrected-episode-stays-in-the-catalog.md)
+- [A correction held back the scheduled episodes until the weekly release](correction-holds-back-timed-edition.md)
+- [A crafted tag ended the node at every start](crafted-tag-ends-the-node.md)
+- [A popular stable link opened a random old edition](custodian-announces-old-editions.md)
+- [A pinned file was lost silently after a change of custodian](custodian-change-loses-pinned-file.md)
+- [A wrong clock at the custodian released a batch early](custodian-clock-releases-a-batch.md)
+- [A custodian served a hidden file again after a failed write or with an older database](custodian-forgets-a-hiding.md)
+- [A damaged replaceable file prevented a passphrase](damaged-device-file-prevents-a-passphrase.md)
+- [A damaged document stopped the node](damaged-document-stops-the-node.md)
+- [One damaged row lost the whole state database](damaged-row-loses-the-database.md)
+- [A data directory on exFAT was readable by every user](data-directory-on-exfat-is-readable.md)
+- [`share remove` calls a file with a decomposed name not shared](decomposed-name-is-not-shared.md)
+- [Deleted names stayed in the blocks of SQLite's journal](deleted-names-stay-in-the-freed-journal.md)
+- [A custodian goes on serving a deleted share](deleted-share-stays-at-the-custodian.md)
+- [The page said that the custodian had everything, and did not warn of an undelivered cancellation](deposit-card-is-stale.md)
+- [A custodian served nothing after its full disk was freed](deposit-stays-off-after-full-disk.md)
+- [Download ahead deletes an episode that another player has opened](download-ahead-deletes-an-episode-of-another-player.md)
+- [A download is saved below an absent disk that has no recorded download](download-is-saved-below-an-absent-disk-without-records.md)
+- [Downloads do not play after their disk returns](downloads-are-unplayable-after-their-disk-returns.md)
+- [After a restore to another path, an edit left the old version served](edit-after-a-restore-to-another-path.md)
+- [An edition retracts the episodes that the node cannot see](edition-retracts-unseen-episodes.md)
+- [An export after a redirect wrote the programme a second time](export-after-a-redirect-duplicates-the-programme.md)
+- [An export copies a file that is withdrawn meanwhile](export-copies-a-withdrawn-file.md)
+- [A failed `publish` makes the episode public](failed-publish-is-public.md)
+- [A failed `publisher redirect` replaces the key](failed-redirect-replaces-the-key.md)
+- [A restore that failed had destroyed the node](failed-restore-destroys-the-node.md)
+- [The feed is empty while the download disk is absent](feed-is-empty-while-the-download-disk-is-absent.md)
+- [The feed omits WMA episodes](feed-omits-wma-episodes.md)
+- [A stranger's backup opened the downloads of a locked page](foreign-backup-opens-downloads.md)
+- [A custodian that forgot its passphrase could not restore](forgotten-passphrase-blocks-a-restore.md)
+- [A withdrawal counted as arrived while a former custodian still served the file](former-custodian-lacks-reported-withdrawal.md)
+- [A mirror deleted copies, even all of them, for a full disk](full-disk-evicts-mirror-copies.md)
+- [A restart undoes a withdrawal on a full disk](full-disk-undoes-a-withdrawal.md)
+- [A timed rotation of 64 live keys blamed the disk](full-key-ring-blames-the-disk.md)
+- [A holder's name for a file took a share offline, or failed the download](holders-name-has-a-meaning.md)
+- [A stick that hangs during an import blocks every download and the page's wipe](hung-stick-blocks-downloads-and-the-wipe.md)
+- [An import brought back deleted episodes, and declined those that the stick lacked](import-overrides-the-listeners-choices.md)
+- [An import hung behind episodes that waited for the network](import-waits-behind-the-network.md)
+- [A scheduled episode is signed with another publisher's imported key](imported-key-signs-a-scheduled-episode.md)
+- [An intact episode gets 404 after a change of its metadata](intact-episode-is-404-after-a-metadata-change.md)
+- [An interrupted import went on as a network download](interrupted-import-uses-the-network.md)
+- [An invite after a boot named the address behind a VPN](invite-after-a-boot-names-the-address-behind-a-vpn.md)
+- [Commands asked questions in spite of `--json`](json-option-asks-questions.md)
+- [A kept entry of a catalog was never reviewed again](kept-catalog-entry-is-never-reviewed-again.md)
+- [A large backup was saved and could not be restored](large-backup-cannot-be-restored.md)
+- [Deleting a programme's only episode leaves its name, and a retry fetches all](last-episode-leaves-its-name.md)
+- [A later original at a download's path is deleted without a question](later-original-at-a-downloads-path-is-deleted.md)
+- [`listen` says that a collection has no download](listen-misnames-an-opened-collection.md)
+- [`listen --url` logged in as a page](listen-url-is-a-login.md)
+- [A lock left a command's stream open](lock-leaves-a-stream-open.md)
+- [A withdrawal asked nothing after `catalogs.vesna` was lost](lost-catalog-document-empties-the-review.md)
+- [A node that does not relay never learned that a friend's clock was corrected](metered-node-keeps-a-friends-wrong-clock.md)
+- [A mirror wrote below its absent disk, and evicted copies when that returned](mirror-ignores-its-mount.md)
+- [The page showed a starting mirror as off, and did not mention a cleared setting](mirror-starts-unseen.md)
+- [A moved share cannot continue its stable link](moved-share-keeps-its-title.md)
+- [New links have the revoked root key](new-link-has-a-revoked-key.md)
+- [An older database erased the only key of a deposit](older-database-erases-deposit-key.md)
+- [1,024 open searches lock the owner out of the API](open-searches-lock-the-owner-out-of-the-api.md)
+- [An output file that has the content is refused](output-file-with-the-content-is-refused.md)
+- [The page preselects a file that the user has left out](page-preselects-a-private-file.md)
+- [The page's wipe fails during a preview](page-wipe-fails-during-a-preview.md)
+- [A new passphrase during a preview stops the node](passphrase-during-a-preview-stops-the-node.md)
+- [A new passphrase left plaintext on an absent disk](passphrase-leaves-plaintext-on-an-absent-disk.md)
+- [A space after a passphrase locked the backup](passphrase-with-a-trailing-space.md)
+- [A paused player overwrote a newer position, and a stalled one stayed silent](paused-player-overwrites-a-newer-position.md)
+- [Play fails for a file that is already in the download directory](play-fails-for-a-file-already-in-the-download-directory.md)
+- [Play saves a second copy of an episode](play-saves-a-second-copy-of-an-episode.md)
+- [Mirrors served a withdrawn name in a programme's previous edition](previous-edition-keeps-a-name-that-the-catalog-has-withdrawn.md)
+- [A proxy with a password did not stop the friend's dials](proxy-password-drops-the-last-packet.md)
+- [A node with a proxy was dialed at its advertised address](proxy-user-is-dialed-at-an-advertised-address.md)
+- [A publisher forgot the only copy when its custodian did not know the deposit](publisher-forgets-only-copy.md)
+- [Nothing asked for a backup of a new publishing key](publishing-key-is-newer-than-the-backup.md)
+- [A start without a mirror deleted the user's files in `mirror/`](quota-of-zero-deletes-foreign-files.md)
+- [Searches missed a recording that its holder had under several long names](recording-with-two-long-names-is-missed.md)
+- [A recovered programme is not signed again](recovered-programme-is-not-signed-again.md)
+- [A redirect at a custodian took the stable link offline](redirect-takes-deposited-link-offline.md)
+- [A full disk or quota released a part of the backlog](refusal-splits-the-backlog.md)
+- [A refused Delete discards the verified chunks](refused-delete-discards-verified-chunks.md)
+- [A refused file restarted the next upload at each connection](refused-file-deletes-partial-copy.md)
+- [A repeated export did not repair a damaged manifest](repeated-export-does-not-repair-a-damaged-manifest.md)
+- [A repeated import deleted the surviving copies](repeated-import-deletes-copies.md)
+- [An old copy brings back the uncut version of a corrected episode](replaced-version-is-accepted-again.md)
+- [A restore closed a deposit that was started again](restore-closes-later-deposit.md)
+- [A restore deleted the deposits of a lost database](restore-deletes-deposits-without-an-account.md)
+- [After a restore, daily episodes waited behind a scheduled one](restore-loses-a-release-time.md)
+- [A restore dropped what the replaced node knew](restore-prefers-the-older-state.md)
+- [A restore to another path offered withdrawn directories](restore-to-another-path-offers-withdrawn-directories.md)
+- [A restore deleted the only copy of a file that was shared again](restored-withdrawal-deletes-only-copy.md)
+- [The steps for an arrest save a revocation of the wrong key](revocation-of-the-wrong-key.md)
+- [The manual's example kept a stable link offline for a year, without a date](schedule-hides-date-of-link.md)
+- [A second `publish` of one recording cancels the first](second-publish-cancels-the-first.md)
+- [Four previews that nobody reads block the page's wipe](stalled-previews-block-the-wipe.md)
+- [A typed time was given the first of its readings](typed-time-has-two-readings.md)
+- [The preview published a file whose box was empty](unchecked-file-is-published.md)
+- [A name under an unknown key was offered without a flag](unknown-tag-passes-as-clean.md)
+- [An unknown time zone was read as UTC, and a renamed one was refused](unknown-time-zone-is-read-as-utc.md)
+- [An upgrade needed five times the documented space](upgrade-needs-five-times-the-space.md)
+- [Behind a VPN, every network with one subnet was the same](vpn-hides-the-router.md)
+- [A waiting download is saved below the empty mount point of a new download directory](waiting-download-is-saved-below-an-empty-mount-point.md)
+- [A download that waited for space hid its collection from lookups](waiting-download-takes-every-hit.md)
+- [Waiting searches in six tabs delayed the page's wipe](waiting-searches-block-the-pages-wipe.md)
+- [The wipe leaves downloads in the trash](wipe-leaves-downloads-in-the-trash.md)
+- [The wipe stops at a read-only disk](wipe-stops-at-a-read-only-disk.md)
+- [The wipe waits a minute for a database transaction](wipe-waits-for-a-database-transaction.md)
+- [A withdrawal counted as arrived before its new edition, which a full disk refused](withdrawal-arrives-without-its-edition.md)
+- [A withdrawal during `catalog restore` stopped the deposit's thread for good](withdrawal-during-catalog-restore-deadlocks.md)
+- [Sharing a directory again publishes a scheduled episode](withdrawal-ends-an-embargo.md)
+- [A withdrawal misses a pinned file after its directory was renamed](withdrawal-misses-a-pinned-file-after-a-rename.md)
+- [A withdrawal forgets the files that it could not hash in 20 s](withdrawal-stops-reading-after-its-timeout.md)
+- [A withdrawal reaches the custodian only after a large acceptance is indexed](withdrawal-waits-for-a-stored-acceptance.md)
+- [A withdrawn copy on a returning disk was deleted only when the publisher connected](withdrawn-copy-waits-on-returned-disk.md)
+- [A restored catalog kept the name of a file that was renamed before it was shared again](restored-catalog-misses-a-rename.md)
 
 ## Ended in 0.3.0
 
