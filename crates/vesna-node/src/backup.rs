@@ -207,7 +207,8 @@ impl OpenedBackup {
         let (mut publishers, current) =
             (self.0.publishers.clone(), PublisherBackup::read(replaced)?);
         if self.has_identity_of(replaced)? {
-            publishers.merge(&current);
+            let library = LibraryBackup::read(replaced)?;
+            publishers.merge(&current, |key| library.has_revocation(key));
         } else if self.0.deposits.lacks_deposit_of(replaced)? {
             return Ok(Some(RestoreLoss::Deposit));
         }
@@ -226,7 +227,8 @@ impl OpenedBackup {
         if is_own {
             backup.friends.merge_friends(&friends);
             let publishers = PublisherBackup::read(replaced)?;
-            backup.publishers.merge(&publishers);
+            let library = LibraryBackup::read(replaced)?;
+            backup.publishers.merge(&publishers, |key| library.has_revocation(key));
             if backup.publishers.get_own_key() == publishers.get_own_key() {
                 backup.copies.merge_catalogs(replaced)?;
             }
@@ -234,7 +236,7 @@ impl OpenedBackup {
             // The importer would put these over the newer rows.
             backup.custodian.take_if(|_| backup.deposits.has_depositor());
             backup.accounts.take_if(|_| backup.deposits.has_accounts());
-            backup.library.merge(LibraryBackup::read(replaced)?)?;
+            backup.library.merge(library)?;
         }
         backup.friends.merge_proxies(friends);
         backup.copies.merge_keys(replaced)?;
@@ -252,7 +254,7 @@ impl OpenedBackup {
     }
 
     /// Returns whether `replaced` has this identity, or has lost its own, which the restore repairs.
-    pub fn has_identity_of(&self, replaced: &StateReader) -> Result<bool, Error> {
+    fn has_identity_of(&self, replaced: &StateReader) -> Result<bool, Error> {
         let identity: Option<Identity> = replaced.load(IDENTITY_FORMAT)?;
         Ok(identity.is_none_or(|it| it.get_fingerprint() == self.0.identity.get_fingerprint()))
     }

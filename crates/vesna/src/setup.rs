@@ -254,8 +254,11 @@ pub(crate) fn restore_running_node(
     let listen = node.get_status().wait()?.listen;
     let plan = plan_restore(data_directory, upload, passphrase, Some(listen.port()))?;
     let reader = node.create_state_reader().wait()?.skip_damage();
-    // Anybody at a locked page can restore a backup of their own, and must learn nothing by it.
-    let replaced = if is_locked && !plan.has_identity_of(&reader)? {
+    // Anybody at a locked page can restore a backup, and must learn nothing by it. The backup's
+    // identity proves nothing: the node's files can be deleted, and an old backup can have leaked.
+    let verifier = node.get_passphrase_verifier();
+    let mut passphrases = [passphrase, upload.get_new_passphrase()].into_iter().flatten();
+    let replaced = if is_locked && !passphrases.any(|text| verifier.verify(Some(text)).is_ok()) {
         ReplacedState::Encrypted
     } else {
         plan.check_replaced_state(&reader)?;

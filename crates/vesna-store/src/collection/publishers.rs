@@ -79,6 +79,20 @@ struct Document {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     next_key: Option<NextKey>,
     known: Vec<KnownPublisher>,
+    /// The number of changes to `known`, by which a restore chooses the newer of two lists.
+    #[serde(default)]
+    known_revision: u64,
+}
+
+impl Document {
+    fn erase_key(&mut self) {
+        self.own_seed.zeroize();
+        self.redirects.clear();
+        self.next_key = None;
+        self.backup_key = None;
+        // A serial that continued the old key's would link the two.
+        (self.is_exported, self.last_serial) = (false, 0);
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -177,7 +191,10 @@ impl Publishers {
                 known.name.nfc().eq(publisher.name.nfc()) || known.key == publisher.key
             };
             match document.known.iter().find(is_similar).cloned() {
-                None => document.known.push(publisher.clone()),
+                None => {
+                    document.known.push(publisher.clone());
+                    document.known_revision += 1;
+                }
                 Some(known) if known == publisher => {}
                 Some(KnownPublisher { name, .. }) => {
                     return Err(PublisherError::PublisherExists { name }.into());
@@ -196,6 +213,7 @@ impl Publishers {
                 })
                 .ok_or_else(|| PublisherError::UnknownPublisher { name: name.to_owned() })?;
             document.known.remove(index);
+            document.known_revision += 1;
             Ok(())
         })
     }
@@ -333,12 +351,7 @@ impl Publishers {
     /// Erases the user's key. The next signature draws a new one.
     pub(crate) fn erase_key(&self) -> Result<(), Error> {
         self.document.update(|document| {
-            document.own_seed.zeroize();
-            document.redirects.clear();
-            document.next_key = None;
-            document.backup_key = None;
-            // A serial that continued the old key's would link the two.
-            (document.is_exported, document.last_serial) = (false, 0);
+            document.erase_key();
             Ok(())
         })
     }

@@ -15,6 +15,7 @@ use super::state::{
     BACKUP_TABLES, EXCLUSIONS, KEY, PUBLICATIONS, Publication, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
 };
 use crate::directory::StateReader;
+use crate::publisher_key::PublisherKey;
 use crate::{Changeset, DataDirectory, Error, Snapshot};
 
 /// What the user has left out, and the redirects and revocations that the node knows or offers.
@@ -80,6 +81,11 @@ impl LibraryBackup {
         self.rows.append(current.rows);
         self.add_rows(changes);
         Ok(())
+    }
+
+    /// Returns whether it has a revocation of `key`.
+    pub fn has_revocation(&self, key: PublisherKey) -> bool {
+        self.statements.has_revocation(key)
     }
 
     /// Adds the rows that `changes` puts.

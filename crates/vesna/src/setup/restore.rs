@@ -141,11 +141,6 @@ impl RestorePlan {
         }
     }
 
-    /// Returns whether the backup has the identity of `replaced`.
-    pub(crate) fn has_identity_of(&self, replaced: &StateReader) -> Result<bool> {
-        Ok(self.backup.has_identity_of(replaced)?)
-    }
-
     /// Fails if the restored node would refuse its settings.
     pub(crate) fn check_settings(&self) -> Result<(), vesna_node::Error> {
         self.new.check_values()

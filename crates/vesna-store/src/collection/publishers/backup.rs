@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Document, PUBLISHERS, Publishers};
 use crate::directory::StateReader;
 use crate::publisher_key::{PublisherKey, SigningKey};
-use crate::{DataDirectory, Error};
+use crate::{Announcement, DataDirectory, Error};
 
 /// The publishing key and the known publishers.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,23 +29,33 @@ impl PublisherBackup {
         Some(SigningKey::from_seed(self.0.as_ref()?.own_seed.as_ref()?).public_key())
     }
 
-    /// Takes the key of `current`, a state of the same identity, if that is this key or a successor,
-    /// or if this has none. Any other key was drawn after the loss of this one.
-    pub fn merge(&mut self, current: &Self) {
+    /// Merges `current`, a state of the same identity. The newer list of known publishers prevails.
+    ///
+    /// This key is erased if `is_revoked` holds for it. That of `current` prevails if this has none,
+    /// or if it is this key, a successor, or the target of a newer redirect of a common predecessor.
+    pub fn merge(&mut self, current: &Self, is_revoked: impl Fn(PublisherKey) -> bool) {
+        if self.get_own_key().is_some_and(is_revoked) {
+            self.0.iter_mut().for_each(Document::erase_key);
+        }
+        let Some(other) = &current.0 else { return };
         let own_key = self.get_own_key();
-        let Some(other) = current.0.as_ref().filter(|other| other.own_seed.is_some()) else {
+        let Some(own) = &mut self.0 else {
+            self.0 = Some(other.clone());
             return;
         };
-        if own_key.is_none_or(|key| current.has_key(key)) {
+        if other.known_revision > own.known_revision {
+            (own.known, own.known_revision) = (other.known.clone(), other.known_revision);
+        }
+        if other.own_seed.is_some()
+            && own_key.is_none_or(|key| current.has_key(key) || has_newer_redirect(other, own))
+        {
             let mut merged = other.clone();
-            if let Some(own) = &self.0 {
-                merged.known.clone_from(&own.known);
-                if own.own_seed == other.own_seed {
-                    merged.last_serial = own.last_serial.max(other.last_serial);
-                    merged.backup_key = own_key;
-                }
+            (merged.known, merged.known_revision) = (own.known.clone(), own.known_revision);
+            if own.own_seed == other.own_seed {
+                merged.last_serial = own.last_serial.max(other.last_serial);
+                merged.backup_key = own_key;
             }
-            self.0 = Some(merged);
+            *own = merged;
         }
     }
 
@@ -66,6 +76,16 @@ impl PublisherBackup {
         let mut redirects = self.0.iter().flat_map(|document| &document.redirects);
         self.get_own_key() == Some(key) || redirects.any(|redirect| redirect.key == key)
     }
+}
+
+/// Returns whether `current` has the greater serial at the first key that `current` and `backup`
+/// redirect differently. Listeners follow that redirect.
+fn has_newer_redirect(current: &Document, backup: &Document) -> bool {
+    let compare_serials = |redirect: &Announcement| {
+        let other = backup.redirects.iter().find(|it| it.key == redirect.key && *it != redirect)?;
+        Some(redirect.serial > other.serial)
+    };
+    current.redirects.iter().find_map(compare_serials).unwrap_or(false)
 }
 
 impl Publishers {

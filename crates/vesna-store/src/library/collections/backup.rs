@@ -9,6 +9,7 @@ use super::following::{KNOWN_EDITIONS, KnownEditions};
 use super::record::Record;
 use super::storage::RECORDS;
 use crate::directory::StateReader;
+use crate::publisher_key::PublisherKey;
 use crate::{Announcement, Changeset, DataDirectory, Edition, EditionKind, Error};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,6 +41,12 @@ impl StatementBackup {
             own.retain(|statement| !added.contains(statement));
             own.extend(added);
         }
+    }
+
+    pub(in crate::library) fn has_revocation(&self, key: PublisherKey) -> bool {
+        let mut statements = self.known.iter().chain(&self.offered);
+        statements
+            .any(|statement| statement.key == key && statement.kind == EditionKind::Revocation)
     }
 
     pub(in crate::library) fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {

@@ -207,3 +207,93 @@ fn restore_keeps_the_traffic_since_the_backup() {
     restore_with_mirror(&node, &copy);
     assert!(get_month_bytes() > 1_000_000);
 }
+
+/// Restores `copy` at the locked page of `node`, whose passphrase is "own words".
+fn restore_at_locked_page(node: &TestNode, copy: &TestNode, options: Value) {
+    connect_client(node).post::<()>("lock", &()).unwrap();
+    restore_from_page(node, copy, options).unwrap();
+}
+
+fn get_own_key(node: &TestNode) -> String {
+    node.expect_success(&["publisher", "key"]).trim().to_owned()
+}
+
+fn create_publishing_key(node: &TestNode) -> String {
+    node.share_file("a.mp3", b"a");
+    node.expect_success(&["collection", "create", "radio", "--sign"]);
+    get_own_key(node)
+}
+
+#[test]
+fn locked_node_merges_its_state_only_with_its_passphrase() {
+    // Whether the backup has the node's identity, and the new passphrase in the request.
+    for (is_own_backup, new_passphrase) in [(false, ""), (true, ""), (true, "own words")] {
+        let node = TestNode::start();
+        let copy = match is_own_backup {
+            true => export_to_new_home(&node),
+            false => export_to_new_home(&TestNode::start()),
+        };
+        let key = create_publishing_key(&node);
+        node.write_file("own.txt", b"own words");
+        node.expect_success(&["passphrase", "--new-passphrase-file", "own.txt"]);
+        if !is_own_backup {
+            for path in ["data/identity.vesna", "data/identity.copy.vesna"] {
+                fs::remove_file(node.resolve_path(path)).unwrap();
+            }
+        }
+        restore_at_locked_page(&node, &copy, json!({ "new_passphrase": new_passphrase }));
+        let is_merged = !new_passphrase.is_empty();
+        let publishers: Value = connect_client(&node).get("publishers").unwrap();
+        assert_eq!(publishers.to_string().contains(&key), is_merged, "{publishers}");
+        assert_eq!(node.resolve_path("data/replaced-1.vesna").exists(), !is_merged);
+    }
+}
+
+#[test]
+fn restore_keeps_the_working_key_of_the_newer_redirect() {
+    let node = TestNode::start();
+    create_publishing_key(&node);
+    node.write_file("key.txt", b"words of the key");
+    let run_key_command = |arguments: &[&str]| {
+        node.expect_success(
+            &[&["publisher"], arguments, &["--key-passphrase-file", "key.txt"]].concat(),
+        )
+    };
+    run_key_command(&["export", "root.key"]);
+    node.expect_success(&["publisher", "redirect"]);
+    let copy = export_to_new_home(&node);
+    run_key_command(&["import", "root.key", "--replace"]);
+    node.expect_success(&["publisher", "redirect"]);
+    let expected = get_own_key(&node);
+    restore_with_mirror(&node, &copy);
+    assert_eq!(get_own_key(&node), expected);
+    create_publishing_key(&node);
+}
+
+#[test]
+fn restore_returns_no_revoked_key() {
+    for has_successor in [false, true] {
+        let node = TestNode::start();
+        let revoked_key = create_publishing_key(&node);
+        let copy = export_to_new_home(&node);
+        node.expect_success(&["publisher", "revoke", "--yes"]);
+        let successor = has_successor.then(|| create_publishing_key(&node));
+        restore_with_mirror(&node, &copy);
+        let key = create_publishing_key(&node);
+        assert_ne!(key, revoked_key);
+        assert!(successor.is_none_or(|expected| key == expected));
+    }
+}
+
+#[test]
+fn restore_keeps_the_newer_list_of_known_publishers() {
+    let [seized, successor] = [(); 2].map(|()| create_publishing_key(&TestNode::start()));
+    let node = TestNode::start();
+    node.expect_success(&["publisher", "add", "seized", &seized]);
+    let older_copy = export_to_new_home(&node);
+    node.expect_success(&["publisher", "remove", "seized"]);
+    node.expect_success(&["publisher", "add", "successor", &successor]);
+    let expected = node.query_json(&["publisher", "list"]);
+    restore_with_mirror(&node, &older_copy);
+    assert_eq!(node.query_json(&["publisher", "list"]), expected);
+}
