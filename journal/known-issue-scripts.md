@@ -20,4 +20,6 @@ It could hide a script that shows its bug only because of the debug build or the
 
 - The script of small packets had 8 pairs of friends, of which sometimes none failed. It has 40 now, and 13 of them failed in the first run.
 - The scripts wait as long as they did. The longest takes 500 s, which is the duration of the suite.
+- `relay_restart_makes_the_holder_shed_its_downloads` has the smallest margin: 35, 66, 70 and 206 congested downloads in four runs, against a threshold of 30.
+- A copy of the data directory does not show the lost editions of an old disk, since the node notices a restore of files. That takes an image of the file system.
 - Bugs that need a modified program have no script. The simulator's `probes/limits.rs` and `anonymity.rs` show most of them, but assert the leak instead of being expected to fail.

@@ -301,3 +301,36 @@ def start_deposit(publisher, custodian):
     run_checked(publisher, "deposit", "request", custodian.name)
     assert wait_until(lambda: custodian.call("GET", "deposits")["requests"], 20)
     run_checked(custodian, "deposit", "accept", publisher.name, "--quota-gb", 1)
+
+
+def save_backup(node):
+    """`node` must have a passphrase, which the backup gets too."""
+    run_checked(
+        node,
+        "backup",
+        "export",
+        f"{node.base}/backup",
+        "--backup-passphrase-file",
+        f"{node.base}/passphrase",
+    )
+
+
+def restore_on_empty_disk(node, friend):
+    """Deletes the data directory of `node`, imports its backup, and reconnects to `friend`."""
+    node.kill(signal.SIGTERM)
+    shutil.rmtree(node.data)
+    run_checked(node, "backup", "import", f"{node.base}/backup")
+    run_checked(node.start(), "friend", "restore", friend.name, "--direct")
+    assert wait_until(lambda: get_friend(node, friend.name)["online"], 60), (
+        f"{node.name} has no link 60 s after its restore"
+    )
+
+
+def publish_edition(publisher, *numbers):
+    """Adds episodes of these `numbers` to the signed collection "News", and returns its link."""
+    for number in numbers:
+        write_file(f"{publisher.share}/News/{number:02}.mp3", 100_000)
+    assert publisher.add_share()["is_done"]
+    return publisher.call(
+        "POST", "collections/create", {"path": f"{publisher.share}/News", "sign": True}
+    )["stable_link"]
