@@ -7,3 +7,4 @@
 | `page_restore_is_refused_while_the_node_has_the_only_copy_of_a_publishing_key` | Now `page_restore_never_loses_the_only_copy_of_a_publishing_key`. An older own backup keeps the key, and another identity's is refused. | The key survives in both cases. |
 | `imported_identity_contacts_only_the_friends_that_the_user_confirms` | A text file is "not a backup", and a truncated backup is "damaged". | The two had one message. |
 | `set-up restores a backup, and refuses a wrong passphrase or another file` (page) | A file of zeros is "not a backup". | The same |
+| `restore_returns_to_no_abandoned_address_or_catalog` | The node abandons its catalog, by turning the mirror off and on. The assertions are the same. | It still followed the catalog, and dropping that link deleted the mirror's shards. |

@@ -107,6 +107,27 @@ test("the file that `vesna web` opens is private, is not hidden, and goes after 
   await page.close();
 });
 
+test("a backup of the publishing key counts once the user confirms its file", async (context) => {
+  const [publisher] = await createLine(1);
+  context.after(() => publisher.destroy());
+  await publisher.shareFiles({ "news.wav": createWave(1) });
+  const [{ path }] = (await publisher.sendRequest("GET", "shares")).shares;
+  await publisher.runCommand("collection", "create", path, "--sign");
+  const isUnsaved = async () =>
+    (await publisher.sendRequest("GET", "status")).has_unsaved_publishing_key;
+  const page = await openPage(publisher);
+  await openView(page, "settings");
+  await clickButton(page, "Save a backup");
+  await page.getByLabel("Passphrase for the backup").fill(PASSPHRASE);
+  await page.getByLabel("Repeat it").fill(PASSPHRASE);
+  await page.keyboard.press("Enter");
+  await page.getByText("is among your browser’s downloads").waitFor();
+  assert.equal(await isUnsaved(), true);
+  await clickButton(page, "The file is saved");
+  await waitUntil("the backup is confirmed", async () => !(await isUnsaved()));
+  await page.close();
+});
+
 test("a passphrase is set, and a backup restores the friends only when confirmed", async () => {
   let page = await openSettings();
   await clickButton(page, "Set a passphrase");

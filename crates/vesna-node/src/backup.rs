@@ -286,6 +286,7 @@ impl OpenedBackup {
         deposits.restore(directory)?;
         copies.restore(directory)?;
         mirror_catalog
+            .filter(|document| !document.is_null())
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
         mirror_purges
             .map_or(Ok(()), |purges| directory.save(vesna_store::MIRROR_PURGES, &purges))?;

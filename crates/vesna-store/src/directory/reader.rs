@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 
 use super::document_copies::COPY_SUFFIX;
-use super::{DataDirectory, DocumentFormat, build_file_path, passphrase, read_file};
+use super::lock::LockFile;
+use super::{DataDirectory, DocumentFormat, build_file_path, passphrase, read_file, staging};
 use crate::Error;
 use crate::cipher::Cipher;
 
@@ -44,6 +45,15 @@ impl StateReader {
     /// Returns a reader for which a damaged or lost document or row is absent.
     pub fn skip_damage(self) -> Self {
         Self { on_damage: DamagePolicy::Skip, ..self }
+    }
+
+    /// Salvages a damaged database, as a start does. A scan ends at the first damaged page, and would
+    /// miss the intact rows behind it. The node must be stopped.
+    pub fn repair_database(&self) -> Result<(), Error> {
+        let lock_file = LockFile::acquire(&self.path)?;
+        staging::resolve_interrupted(&self.path)?;
+        let directory = DataDirectory::new(&self.path, copy_cipher(&self.cipher), lock_file)?;
+        self.filter_damage(directory.repair_database())
     }
 
     /// Returns the path of the data directory.

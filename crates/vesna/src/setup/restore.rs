@@ -160,10 +160,19 @@ impl RestorePlan {
         replaced: ReplacedState<'_>,
     ) -> Result<usize> {
         self.check_settings()?;
+        if let ReplacedState::Readable(reader) = replaced {
+            reader.repair_database().map_err(vesna_node::Error::from)?;
+        }
         let replacement =
             Replacement::begin(data_directory, passphrase).map_err(vesna_node::Error::from)?;
         if self.new.mirror_quota_bytes == 0 {
             self.backup.remove_mirror_key();
+        }
+        // Only the backup's catalog needs consent. The merge adds the one that this computer follows.
+        if (self.base.mirror_quota_bytes > 0 || self.new.mirror_quota_bytes > 0)
+            && !self.is_mirror_resumed
+        {
+            self.backup.remove_catalog();
         }
         match replaced {
             // Another process may have created one before the lock was taken.
@@ -179,17 +188,7 @@ impl RestorePlan {
                 }
             }
         }
-        let Self {
-            mut backup,
-            base_text,
-            base,
-            mut new,
-            is_mirror_resumed,
-            local_download_directory,
-        } = self;
-        if (base.mirror_quota_bytes > 0 || new.mirror_quota_bytes > 0) && !is_mirror_resumed {
-            backup.remove_catalog();
-        }
+        let Self { backup, base_text, base, mut new, local_download_directory, .. } = self;
         let check_directory = |path: &Path| match path.exists() {
             true => vesna_store::check_download_directory(replacement.current(), path),
             false => Ok(()),

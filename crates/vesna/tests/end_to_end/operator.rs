@@ -432,7 +432,8 @@ fn restore_returns_to_no_abandoned_address_or_catalog() {
     let link = node.expect_success(&["catalog", "create", "Abandoned", "--planned-gb", "1"]);
     node.expect_success(&["mirror", "follow", link.trim()]);
     let copy = export_to_new_home(&node);
-    change_settings(&client, &json!({ "advertised_addresses": [] })).unwrap();
+    change_settings(&client, &json!({ "advertised_addresses": [], "mirror_quota_gb": 0 })).unwrap();
+    change_settings(&client, &json!({ "mirror_quota_gb": 1 })).unwrap();
 
     restore_from_page(&node, &copy, json!({})).unwrap();
     let settings: Value = connect_client(&node).get("settings").unwrap();

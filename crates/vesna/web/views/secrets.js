@@ -76,10 +76,28 @@ export class SecretsCard {
       const { own_key: key } = await sendRequest("GET", "/api/publishers");
       const { content } = await sendSecret("/api/backup", body);
       saveFile(BACKUP_FILE_NAME, [decodeHex(content)]);
-      // After a failure, as on a full disk, the page only goes on asking for a backup.
-      if (key) await sendRequest("POST", "/api/backup/confirm", { key }).catch(() => {});
-      showToast(translate("backup.saved", { name: BACKUP_FILE_NAME }));
+      if (key) this.#confirmBackup(key);
+      else showToast(translate("backup.saved", { name: BACKUP_FILE_NAME }));
     });
+  }
+
+  /**
+   * Asks the user whether the file exists, since a browser does not report a failed download.
+   * @param {string} key The publishing key in the backup.
+   */
+  #confirmBackup(key) {
+    const dialog = new Dialog(translate("backup.make"));
+    dialog.show(
+      createForm({
+        fields: [createElement("p", {}, translate("backup.check", { name: BACKUP_FILE_NAME }))],
+        submitLabel: "backup.confirm",
+        async onSubmit() {
+          await sendRequest("POST", "/api/backup/confirm", { key });
+          dialog.close();
+        },
+        onCancel: () => dialog.close(),
+      }),
+    );
   }
 
   /**

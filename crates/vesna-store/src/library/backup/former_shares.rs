@@ -35,46 +35,69 @@ pub(super) fn build_former_shares(snapshot: &Snapshot) -> Result<Changeset, Erro
 
 impl Library {
     /// Restricts the paths below `path` as they were in a former share. Call it before `path` is
-    /// previewed or shared. It does nothing in an existing share, where the user has decided since.
+    /// previewed or shared. In an existing share, it skips each path with an entry at or below it,
+    /// on which the user has decided since.
     ///
     /// A former share stands for `path`, and for each directory above or below it with its name.
     pub fn apply_former_restrictions(&self, path: &Path) -> Result<(), Error> {
         let (root, rules) = (self.resolve_known_path(path), self.get_rules());
-        if rules.iter_enclosing_shares(&root).next().is_some() || !root.is_dir() {
+        if !root.is_dir() {
             return Ok(());
         }
         let former_roots = self.directory.load_rows(FORMER_SHARES)?;
         if former_roots.is_empty() {
             return Ok(());
         }
+        let share = rules.iter_enclosing_shares(&root).next();
+        let share_root = share.map_or(&root, |share| &share.path);
+        let is_undecided = |path: &Path| {
+            let mut has_entry = false;
+            if share.is_some() {
+                self.visit_entries(Some(path), |_| has_entry = true);
+            }
+            !has_entry && rules.get_share(path).is_none()
+        };
         // A share that has kept its path is not another one that has moved.
-        let may_have_moved = former_roots.iter().all(|(former_root, ())| *former_root != root);
+        let may_have_moved = former_roots.iter().all(|(former_root, ())| former_root != share_root);
         let (mut withdrawn_paths, mut unnamed_paths) =
             (BTreeSet::new(), BTreeSet::<PathBuf>::new());
         let entries = WalkDir::new(&root).into_iter();
-        for entry in entries.filter_entry(|it| rules.get_share(it.path()).is_none()).flatten() {
+        for entry in entries
+            .filter_entry(|it| it.depth() == 0 || rules.get_share(it.path()).is_none())
+            .flatten()
+        {
             let path = entry.path();
             for (former_root, ()) in &former_roots {
                 let is_anchor = |anchor: &&Path| {
                     anchor != former_root
-                        && ((*anchor == root && may_have_moved)
+                        && ((anchor == share_root && may_have_moved)
                             || anchor.file_name() == former_root.file_name())
                 };
                 for anchor in path.ancestors().filter(is_anchor) {
                     let relative_path = path.strip_prefix(anchor).unwrap_or(path);
                     let former_path = PathBuf::from_iter(former_root.iter().chain(relative_path));
-                    if path != root && rules.is_withdrawn(&former_path) {
+                    if path != root
+                        && rules.is_withdrawn(&former_path)
+                        && !rules.is_withdrawn(path)
+                        && is_undecided(path)
+                    {
                         withdrawn_paths.insert(path.to_owned());
                     }
                     if entry.file_type().is_dir()
                         && (path != anchor || path.file_name() == former_root.file_name())
                         && !rules.inherits_directory_names(&former_path)
                         && !path.ancestors().any(|outer| unnamed_paths.contains(outer))
+                        // The directory above may have been given its names back.
+                        && (share.is_none() || former_path.parent().is_some_and(|outer| rules.inherits_directory_names(outer)))
+                        && is_undecided(path)
                     {
                         unnamed_paths.insert(path.to_owned());
                     }
                 }
             }
+        }
+        if share.is_some() && withdrawn_paths.is_empty() && unnamed_paths.is_empty() {
+            return Ok(());
         }
         let options = ShareOptions { directory_names: Some(false), ..ShareOptions::default() };
         let requests = Vec::from_iter(unnamed_paths.iter().filter_map(|path| {

@@ -89,7 +89,8 @@ fn older_copy_of_the_recordings_brings_back_no_corrected_version() {
 
 #[test]
 fn share_with_another_path_keeps_its_withdrawn_directories_and_hidden_names() {
-    for root in ["radio", "renamed", "disk"] {
+    let roots = ["radio", "renamed", "disk"].into_iter();
+    for (root, is_shared_early) in roots.flat_map(|root| [(root, false), (root, true)]) {
         let mut publisher = TestNode::start();
         let write_recordings = |node: &TestNode, directory: &str| {
             for name in ["public", "private/later", "sources/Ivanov/anonymous"] {
@@ -104,6 +105,10 @@ fn share_with_another_path_keeps_its_withdrawn_directories_and_hidden_names() {
         move_to_copy(&mut publisher, &mut copy);
 
         let directory = if root == "disk" { "disk/radio" } else { root };
+        if is_shared_early {
+            copy.write_file(&format!("{directory}/public.mp3"), b"public");
+            copy.expect_success(&["share", "add", root]);
+        }
         write_recordings(&copy, directory);
         copy.expect_success(&["share", "add", root]);
         let files = copy.query_json(&["share", "files"]);

@@ -1,6 +1,7 @@
 //! What the page's restore keeps of the state that it replaces.
 
 use std::fs;
+use std::io::{Seek, SeekFrom, Write};
 
 use serde_json::{Value, json};
 
@@ -296,4 +297,44 @@ fn restore_keeps_the_newer_list_of_known_publishers() {
     let expected = node.query_json(&["publisher", "list"]);
     restore_with_mirror(&node, &older_copy);
     assert_eq!(node.query_json(&["publisher", "list"]), expected);
+}
+
+#[test]
+fn restore_keeps_the_withdrawals_behind_a_damaged_page() {
+    const PAGE_LEN: usize = 4096;
+    let node = TestNode::start();
+    let paths = Vec::from_iter((0..400).map(|index| format!("radio/{index}.mp3")));
+    paths.iter().for_each(|path| node.write_file(path, path.as_bytes()));
+    node.expect_success(&["share", "add", "radio"]);
+    let copy = export_to_new_home(&node);
+    node.expect_success(&["share", "remove", &paths[0]]);
+
+    // The first leaf of the b-tree has only rows of `entries`, and every scan starts there.
+    let database = node.read_file("data/state.vesna");
+    let mut offset = PAGE_LEN;
+    while database[offset] == 2 {
+        let cell = offset
+            + usize::from(u16::from_be_bytes([database[offset + 12], database[offset + 13]]));
+        offset =
+            (u32::from_be_bytes(*database[cell..].first_chunk().unwrap()) as usize - 1) * PAGE_LEN;
+    }
+    let file = fs::File::options().write(true).open(node.resolve_path("data/state.vesna"));
+    let mut file = file.unwrap();
+    file.seek(SeekFrom::Start(offset as u64)).unwrap();
+    file.write_all(&[0; PAGE_LEN]).unwrap();
+
+    restore_with_mirror(&node, &copy);
+    assert!(!node.resolve_path("data/state.damaged.vesna").exists());
+    let acceptance = node.query_json(&["share", "add", "radio"]).pop().unwrap();
+    assert_eq!(acceptance["indexed_file_count"], paths.len() - 1, "{acceptance}");
+}
+
+#[test]
+fn restore_keeps_the_catalog_that_the_mirror_still_follows() {
+    let node = TestNode::start();
+    change_settings(&connect_client(&node), &json!({ "mirror_quota_gb": 1 })).unwrap();
+    let link = node.expect_success(&["catalog", "create", "Archive", "--planned-gb", "1"]);
+    node.expect_success(&["mirror", "follow", link.trim()]);
+    restore_from_page(&node, &export_to_new_home(&node), json!({})).unwrap();
+    assert_eq!(node.query_json(&["mirror", "status"])[0]["catalog"]["title"], "Archive");
 }

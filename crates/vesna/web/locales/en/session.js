@@ -43,6 +43,9 @@ export const SESSION = {
     "The file holds your identity, your friends and your settings, but no recordings. Move it off this computer. A new Vesna offers to restore it when it first starts.",
   "backup.saved":
     "The backup is among your browser’s downloads, as {name}. Move it off this computer.",
+  "backup.check":
+    "Check that {name} is among your browser’s downloads, and move it off this computer. It has your publishing key.",
+  "backup.confirm": "The file is saved",
   "backup.unsavedKey":
     "Your publishing key is in no backup, and your links end if this disk is lost. Save a backup.",
   "backup.lostHistory":
