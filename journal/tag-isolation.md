@@ -20,7 +20,7 @@ guard in front of a library: a caught panic, a limit on seeks, and a second pars
 - The child confirms that it has opened the file before it parses. Without that, a program that cannot be started would flag a whole library, and the cache would keep that result.
 - A file gets a second child before it is flagged, because Ctrl-C and a service manager signal the child too.
 - The limit is on CPU time, so a slow disk or a suspended computer flags nothing. Windows has no such limit without `unsafe` code, so there the parent counts its own polls, and memory is bounded only by that time.
-- On Linux the program is `/proc/self/exe`, which survives a package upgrade under a running node.
+- On Linux the program is `/proc/self/exe`, which survives a package upgrade under a running node. An independent test found that a node in a chroot without `/proc` then offered nothing, so there it is the name by which the node was started.
 - The caught panic and the two cheap guards stay inside the child. They no longer protect the node, but they keep one library's tags when the other fails, and save seconds on a damaged file.
 
 ## Cost

@@ -10,6 +10,8 @@
 names of months, short years, a day after the time, and `+2h`. Looking for other texts with two readings gave five more, which are refused too: `2h` (02:00), `3 дня` (15:00 or three days), `in 2m`
 (minutes or months), `tomorrow 12am`, and `tomorrow 9:00 +09:00` while that zone has another date. An hour that the clocks skip or repeat was read as the later time, and is now refused.
 
+An independent test of the fix found one more: the library that reads timestamps took `2027-01-31 18-00` for 18:00 with an offset of zero. It now gets only a text with hours, a colon and minutes.
+
 **Cost.** Those forms get an error with examples.
 
 **Test.** `time_in_any_notation_is_read_as_it_was_meant_or_refused` writes 3,000 moments in about 60 notations each, whether or not the grammar has them, and accepts only the right time or an error.

@@ -10,6 +10,7 @@
 Doing that in the preview too was rejected, since it would read a whole library before it showed anything.
 
 The test found two cases that nobody had reported: the name of an MP4 track's handler, and the APE tag of a format that has no parser.
+An independent test of the fix found three more, which are flagged now: a name as the genre, as the description of a frame, and in a text with a replacement character.
 
 **What remains.** A file in a format that is not recognized at all is not flagged, since nothing tells it from plain audio or text.
 

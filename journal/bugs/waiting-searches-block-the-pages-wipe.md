@@ -6,7 +6,7 @@
 
 **Cause.** A browser opens six connections to a host. A search that waited for an entry held one, and renewed it every minute.
 
-**Fix.** The page closes a search as soon as it is reported as offline, and repeats it every 3 s while the tab is visible.
+**Fix.** The page closes a search as soon as it is reported as offline, and repeats it every 3 s while the tab is visible. A first version cleared the results at each attempt; they now stay until the new search has started.
 
 **Cost.** A waiting search starts up to 3 s after an entry returns, and in a hidden tab only once that is shown.
 

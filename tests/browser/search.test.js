@@ -77,6 +77,23 @@ test("a search that found no entry online is repeated until one is", async () =>
   await page.getByText(`${EPISODE_COUNT} recordings found`, { exact: true }).waitFor();
 });
 
+test("results stay listed while the search waits for an entry again", async () => {
+  const page = await openPage(anna);
+  let requestCount = 0;
+  await page.route("**/api/search", async (route) => {
+    const response = requestCount++ === 0 ? await route.fetch({ timeout: 0 }) : undefined;
+    const progress = { state: "offline", is_final: true, suggestions: [], order: [] };
+    const results = ((await response?.text()) ?? "")
+      .split("\n")
+      .filter((line) => /"hash"/.test(line));
+    return route.fulfill({ body: [...results, JSON.stringify(progress), ""].join("\n") });
+  });
+  await submitSearch(page, "Сахаров");
+  await page.waitForRequest(() => requestCount >= 3, { timeout: 120_000 });
+  assert.ok(await findRow(page, "Интервью с Сахаровым").isVisible());
+  await page.close();
+});
+
 test("searches that wait for an entry leave the other tabs a connection", async () => {
   const firstPage = await openPage(loner);
   for (let tabCount = 0; tabCount < 7; tabCount++) {

@@ -127,7 +127,13 @@ pub(crate) fn find_zone(name: &str) -> Option<TimeZone> {
 }
 
 fn read_time(text: &str, now: &Zoned) -> Result<Zoned, ReadError> {
-    if let Ok(timestamp) = text.parse::<Timestamp>() {
+    // The library also takes `2027-01-31 18-00`, and reads its minutes as an offset.
+    let has_offset = match text.as_bytes().get(10..) {
+        Some([b'T' | b't', _, _, b':', ..]) => true,
+        Some([b' ', _, _, b':', rest @ ..]) => !rest.contains(&b'-'),
+        _ => false,
+    };
+    if has_offset && let Ok(timestamp) = text.parse::<Timestamp>() {
         return Ok(timestamp.to_zoned(now.time_zone().clone()));
     }
     let text = text.to_lowercase();

@@ -153,3 +153,13 @@ test_auto_accepts_nothing_from_a_bind_mount() {
 }
 
 is_name_offered() { [[ $(list_offered "$1" name || true) == *"$2"* ]]; }
+
+test_node_without_proc_reads_tags() {
+    run_quietly procless init --listen 127.0.0.1:0
+    mkdir procless-share && echo song >procless-share/song.mp3
+    # shellcheck disable=SC2016
+    start_node procless unshare --mount sh -c 'mount -t tmpfs tmpfs /proc && exec "$0" "$@"'
+    run_quietly procless share add procless-share
+    expect_offered_names procless song.mp3
+    kill_node procless
+}

@@ -122,7 +122,7 @@ fn list_notations(time: &Zoned, now: &Zoned) -> Vec<String> {
         (7..=13, _) => days.push(format("next %A")),
         _ => {}
     }
-    let mut clocks = Vec::from(["%R", "%H.%M", "%Hh%M", "%-I:%M%P"].map(format));
+    let mut clocks = Vec::from(["%R", "%H.%M", "%H-%M", "%R-00", "%Hh%M", "%-I:%M%P"].map(format));
     match time.hour() {
         0 => clocks.push(format("в 12:%M ночи")),
         13..=16 => clocks.push(format("в %-I:%M дня")),

@@ -34,7 +34,7 @@ import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./
  * @property {number} [downloadId] Absent for a file that is only in the library.
  * @property {number} [positionSeconds] Absent until the browser has opened the file.
  * @property {boolean} [isPlayed]
- * @property {boolean} [isPaused] Whether the user has paused it before it had a stream.
+ * @property {boolean} [isPaused] Whether the user has paused it while it had no stream.
  * @property {boolean} [hasFailed]
  * @property {string} [savedPlayback] As JSON.
  * @property {number} [storedSeconds] The node's position, when this player last read or wrote it.
@@ -46,6 +46,7 @@ const SKIP_SECONDS = 15;
 const SAVE_INTERVAL_MS = 10_000;
 const STALL_POLL_INTERVAL_MS = 1000;
 const ACCESS_CHECK_INTERVAL_MS = 5000;
+const MAX_RESUME_DELAY_MS = 5 * 60_000;
 const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
 /** In `sessionStorage`, so that the speed outlasts a reload, but not the tab. */
 const RATE_KEY = "playback-rate";
@@ -188,6 +189,7 @@ export async function markPlayed(file, isPlayed) {
 }
 
 export function pausePlayer() {
+  if (track?.hasFailed) track.isPaused = true;
   media.pause();
 }
 
@@ -361,14 +363,17 @@ async function explainFailure() {
 }
 
 /**
- * Plays `own` again once its download receives data, or is complete.
+ * Plays `own` again once its download receives data, or is complete. After a long silence the
+ * listener may have left, and others may be in the room, so then it waits for Play.
  * @param {Track} own
  */
 async function resumeAfterStall(own) {
+  const deadline = Date.now() + MAX_RESUME_DELAY_MS;
   while (own === track) {
     await new Promise((resolve) => setTimeout(resolve, ACCESS_CHECK_INTERVAL_MS));
     /** @type {Download | null} */
     const download = own === track ? await queryDownload() : null;
+    if (own.isPaused || Date.now() > deadline) return;
     if (download?.state !== "running" && download?.state !== "completed") return;
     if (!download.stall) return loadTrack(own.file, undefined, own);
   }

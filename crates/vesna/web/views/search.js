@@ -165,9 +165,10 @@ export class SearchView {
   /**
    * @param {boolean} more
    * @param {AbortSignal} signal
+   * @param {boolean} hasOldRows Whether the list is that of an attempt which went offline.
    * @returns {Promise<void>}
    */
-  async #readUpdates(more, signal) {
+  async #readUpdates(more, signal, hasOldRows = false) {
     const search_id = more ? this.#searchId : undefined;
     const body = {
       query: this.#query,
@@ -180,6 +181,10 @@ export class SearchView {
     const requestSignal = AbortSignal.any([signal, request.signal]);
     for await (const update of readStream("/api/search", body, requestSignal)) {
       if (signal.aborted) return;
+      if (hasOldRows && update.state === "offline") break;
+      // A new search orders only its own results, and Download all would omit the earlier rows.
+      if (hasOldRows) this.#list.clear();
+      hasOldRows = false;
       if ("hash" in update) {
         this.#list.add(update);
       } else {
@@ -199,9 +204,7 @@ export class SearchView {
       do await new Promise((resolve) => setTimeout(resolve, OFFLINE_RETRY_INTERVAL_MS));
       while (document.hidden && !signal.aborted);
       if (signal.aborted) return;
-      // A new search orders only its own results, and Download all would omit the earlier rows.
-      if (!more) this.#list.clear();
-      await this.#readUpdates(more, signal);
+      await this.#readUpdates(more, signal, !more);
     } else if (this.#isWaiting()) this.#state = "incomplete";
   }
 

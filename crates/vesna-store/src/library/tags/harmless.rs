@@ -10,8 +10,6 @@ const KEYS: &[&str] = &[
     "TRK",
     "TPOS",
     "TPA",
-    "TCON",
-    "TCO",
     "TLEN",
     "TLE",
     "TBPM",
@@ -56,7 +54,6 @@ const KEYS: &[&str] = &[
     "PCST",
     "MVIN",
     // MP4.
-    "©GEN",
     "GNRE",
     "TRKN",
     "DISK",
@@ -79,7 +76,6 @@ const KEYS: &[&str] = &[
     "COM.ANDROID.VERSION",
     "COM.APPLE.QUICKTIME.CREATIONDATE",
     // RIFF.
-    "IGNR",
     "IPRT",
     "ITRK",
     "IFRM",
@@ -99,7 +95,6 @@ const KEYS: &[&str] = &[
     "GENREID",
     "PARTOFSET",
     // Vorbis comments, APE and Matroska.
-    "GENRE",
     "TRACK",
     "TRACKNUMBER",
     "TRACKTOTAL",
@@ -145,6 +140,25 @@ const GENERIC_WORDS: &[&str] = &[
     "часть",
 ];
 
+/// The genres of spoken recordings that the list of ID3v1 lacks.
+const GENRES: &[&str] = &[
+    "interview",
+    "news",
+    "radio",
+    "spoken",
+    "spoken word",
+    "talk",
+    "аудиокнига",
+    "другое",
+    "интервью",
+    "новости",
+    "подкаст",
+    "радио",
+    "радиопередача",
+    "радиоспектакль",
+    "речь",
+];
+
 /// What muxers write into the name of an MP4 track's handler, beside their own name.
 const MUXER_NAME_PARTS: &[&str] = &[
     "soundhandler",
@@ -166,10 +180,19 @@ pub(super) fn is_harmless_key(key: &str) -> bool {
 }
 
 /// Returns whether `text` is no more than a generic word and a number of three digits, or is
-/// a muxer's.
+/// a muxer's name or a common genre.
 pub(super) fn is_generic_text(text: &str) -> bool {
     let text = text.trim_matches(['\0', ' ']).to_lowercase();
     let word = text.trim_end_matches(|character: char| character.is_ascii_digit());
     (text.len() - word.len() <= 3 && GENERIC_WORDS.contains(&word.trim_end()))
+        || is_genre(&text)
         || MUXER_NAME_PARTS.iter().any(|part| text.contains(part))
+}
+
+/// ID3 may give a genre by its number, as in `(101)` or `(101)Speech`.
+fn is_genre(text: &str) -> bool {
+    let numbered = text.strip_prefix('(').and_then(|rest| rest.split_once(')'));
+    let name = numbered.filter(|pair| pair.0.parse::<u8>().is_ok()).map_or(text, |pair| pair.1);
+    let mut genres = GENRES.iter().chain(&lofty::id3::v1::GENRES);
+    name.is_empty() || genres.any(|genre| genre.eq_ignore_ascii_case(name))
 }

@@ -12,6 +12,7 @@ use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
 use super::disclosure_kind::describe_picture;
+use super::harmless::is_generic_text;
 use super::{DisclosureKind, Field, OTHER_TEXT, RawTags, TagSet, UNCHECKED, containers};
 
 /// The most seeks that parsing one file may make, which take about a millisecond from the page
@@ -151,10 +152,13 @@ fn convert_lofty_frame(frame: Frame<'_>) -> TagSet {
         Frame::Chapter(chapter) => return convert_children(chapter.children),
         Frame::TableOfContents(table) => return convert_children(table.children),
         Frame::UserText(text) => {
-            return Vec::from_iter(
-                get_user_field(&text.description).zip(Some(text.content.into())),
-            );
+            let Some(field) = get_user_field(&text.description) else { return Vec::new() };
+            // If an unknown field's value says nothing, its description may.
+            let is_empty = field == OTHER_TEXT && is_generic_text(&text.content);
+            let is_phrase = is_empty && text.description.contains(' ');
+            return vec![(field, if is_phrase { text.description } else { text.content }.into())];
         }
+        Frame::Comment(comment) => return vec![(OTHER_TEXT, comment.description.into())],
         Frame::Private(frame) if frame.private_data.len() > MAX_IGNORED_PRIVATE_LEN => {
             return vec![(UNCHECKED, format!("PRIV {}", frame.owner))];
         }

@@ -140,18 +140,28 @@ struct ParserProcess {
 
 impl ParserProcess {
     fn start(subcommand: &str) -> io::Result<Self> {
-        let mut command = cfg_select! {
-            // This path still leads to the running program after an upgrade has replaced its file.
-            target_os = "linux" => Command::new("/proc/self/exe"),
-            _ => Command::new(std::env::current_exe()?),
+        let start_program = |program: OsString| {
+            let mut command = Command::new(program);
+            #[cfg(windows)]
+            {
+                const CREATE_NO_WINDOW: u32 = 0x0800_0000;
+                std::os::windows::process::CommandExt::creation_flags(
+                    &mut command,
+                    CREATE_NO_WINDOW,
+                );
+            }
+            command.arg(subcommand).stdin(Stdio::piped()).stdout(Stdio::piped());
+            command.stderr(Stdio::null()).spawn()
         };
-        #[cfg(windows)]
-        {
-            const CREATE_NO_WINDOW: u32 = 0x0800_0000;
-            std::os::windows::process::CommandExt::creation_flags(&mut command, CREATE_NO_WINDOW);
-        }
-        command.arg(subcommand).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-        let mut child = command.spawn()?;
+        let mut child = cfg_select! {
+            // This path still leads to the running program after an upgrade has replaced its file.
+            // A chroot may lack it, and then only the name by which the program was started is known.
+            target_os = "linux" => start_program("/proc/self/exe".into()).or_else(|error| {
+                let name = std::env::args_os().next();
+                name.filter(|_| error.kind() == io::ErrorKind::NotFound).map_or(Err(error), start_program)
+            }),
+            _ => start_program(std::env::current_exe()?.into()),
+        }?;
         let pipes = child.stdin.take().zip(child.stdout.take());
         let (requests, mut output) = pipes.ok_or(io::ErrorKind::BrokenPipe)?;
         let (sender, replies) = mpsc::sync_channel(1);

@@ -58,8 +58,11 @@ impl ShownText {
                         && self.contains_words(&text)
                 })
         };
-        // Symphonia damages 8-bit text, which another parser has undamaged.
-        value.contains(char::REPLACEMENT_CHARACTER)
+        // Symphonia damages 8-bit text, which another parser has undamaged. Its other letters count.
+        let is_damaged =
+            |letter| matches!(letter, '\u{80}'..='\u{ff}' | char::REPLACEMENT_CHARACTER);
+        (value.contains(char::REPLACEMENT_CHARACTER)
+            && self.contains_words(&value.replace(is_damaged, " ")))
             || self.contains_words(value)
             || to_bytes(value).is_some_and(contains_decoded)
             || self.contains_words(&decode_value(value))

@@ -574,6 +574,10 @@ fn text_under_any_key_is_flagged_unless_it_is_shown_or_harmless() {
         ("POPM", b"ivanov@example.org\0\x01\0\0\0\0"),
         ("UFID", b"owner\0Ivanov"),
         ("XYZ1", b"Ivanov"),
+        ("TCON", b"\0Ivanov"),
+        ("TPE3", "\x03Mar\u{fffd}a Sokolova".as_bytes()),
+        ("COMM", b"\0engIvanov\0"),
+        ("TXXX", b"\0Ivan Ivanov\x001"),
         ("CHAP", &chapter),
     ] {
         let mp3 = build_mp3(&[title, frame]);

@@ -17,7 +17,7 @@ export const PLAYER = {
   "player.error": "The browser cannot play this file, or it has been moved.",
   "player.waiting": "Waiting for the recording…",
   "player.stopped": "The download is paused or has failed. Press Play to resume it.",
-  "player.stalled": "This part has not arrived. Playback goes on when the download does.",
+  "player.stalled": "This part has not arrived. Playback goes on if it does within five minutes.",
   "playback.heading": "Continue listening",
   "playback.continue": "Continue",
   "playback.played": "listened",
