@@ -141,6 +141,9 @@ export const MIRROR = {
   "error.mirror_not_ready": "The mirror is still starting or reading its catalog. Try again later.",
   "error.catalog_exists_elsewhere":
     "Your key has signed a newer edition of this catalog than this node has. Restore that one.",
+  "error.catalog_changed_during_restore": "The catalog was changed meanwhile. Repeat the restore.",
+  "error.catalog_file_excluded":
+    "A file was withdrawn or replaced meanwhile. Try again, and it is left out.",
   "error.catalog_unconfirmed":
     "This computer’s data were restored or copied, and no mirror or custodian has confirmed that its catalog is the newest. Try again when one is online.",
   "error.catalog_unknown": "You maintain no such catalog.",
