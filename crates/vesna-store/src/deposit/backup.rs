@@ -1,9 +1,12 @@
 //! The part of a backup that concerns deposits.
 
-use std::fs;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use vesna_deposit::{Account, DepositId};
+use vesna_proto::mirror::CopyState;
 
 use super::commands::COMMANDS;
 use super::copies::get_deposit_path;
@@ -13,7 +16,7 @@ use crate::directory::StateReader;
 use crate::directory::{DEPOSIT_DIRECTORY, list_content_files};
 use crate::error::IoResultExt;
 use crate::library::CollectionBackup;
-use crate::{Changeset, DataDirectory, Error, Snapshot, platform};
+use crate::{Changeset, CopyStore, DataDirectory, Error, Snapshot, platform};
 
 /// A depositor's manifests, and a custodian's consents.
 #[derive(Default, Serialize, Deserialize)]
@@ -61,7 +64,8 @@ impl DepositBackup {
         Ok(Self { own, collections, accepted, ..Self::default() })
     }
 
-    /// Adds the deposits of `replaced`, a state of the same identity, which prevail.
+    /// Adds the deposits of `replaced`, a state of the same identity, which prevail. Where the keys
+    /// of a deposit differ, its copies under the backup's key are stored again under the other.
     pub fn merge(&mut self, replaced: &StateReader) -> Result<(), Error> {
         let current = Self::read(replaced)?;
         // A node that has lost its database has a header without records, until its custodian returns
@@ -70,6 +74,15 @@ impl DepositBackup {
             && (current.own.has_rows(RECORDS) || !self.own.has_rows(DEPOSITOR))
         {
             (self.own, self.collections) = (current.own, current.collections);
+        }
+        for own in &self.accepted {
+            let other = current.accepted.iter().find(|other| other.id == own.id);
+            if let (Some(old_key), Some(new_key)) = (&own.key, other.and_then(|it| it.key.as_ref()))
+                && old_key != new_key
+            {
+                let path = replaced.path().join(DEPOSIT_DIRECTORY).join(own.id.to_string());
+                reencrypt_copies(&path, old_key, new_key).add_context("write", &path)?;
+            }
         }
         self.accepted.retain(|own| {
             current.accepted.iter().all(|other| other.id != own.id || other.key.is_none())
@@ -127,4 +140,24 @@ impl DepositBackup {
         directory.commit(changes)?;
         self.recovery.map_or(Ok(()), |document| directory.save(RECOVERY_DOCUMENT, &document))
     }
+}
+
+/// Adds a copy under `new_key` for each intact one in `path` that only `old_key` opens. It deletes
+/// none, so an interrupted restore loses nothing.
+fn reencrypt_copies(path: &Path, old_key: &CopyKey, new_key: &CopyKey) -> io::Result<()> {
+    let [source, target] = [old_key, new_key].map(|key| CopyStore::new(path.to_owned(), &key.0));
+    if !source.has_readable_file() {
+        return Ok(());
+    }
+    source.load(&AtomicBool::new(false))?;
+    target.load(&AtomicBool::new(false))?;
+    for copy in source.list_copies().into_iter().filter(|copy| copy.state != CopyState::Partial) {
+        if target.get_description(&copy.file.hash).is_none_or(|it| it.state == CopyState::Partial) {
+            match target.import_copy(&source, copy.file.hash) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                result => result.and_then(|()| target.commit_copies(&[copy]))?,
+            }
+        }
+    }
+    Ok(())
 }

@@ -86,6 +86,26 @@ fn state_with_a_forgotten_passphrase_is_retained_until_a_wipe() {
 }
 
 #[test]
+fn restore_joins_the_copies_of_a_deposit_that_was_accepted_again() {
+    let [publisher, mut custodian] = start_line();
+    let early_copy = export_to_new_home(&custodian);
+    let hash = deposit_only_copy(&publisher, &custodian);
+    fs::remove_file(custodian.resolve_path("backup")).unwrap();
+    let later_copy = export_to_new_home(&custodian);
+    custodian.stop_process();
+    custodian.write_file("forgotten.txt", b"forgotten words");
+    custodian.expect_success(&["passphrase", "--new-passphrase-file", "forgotten.txt"]);
+    custodian.run_from_page();
+    restore_with_mirror(&custodian, &early_copy);
+    custodian.expect_success(&["friend", "restore", "--direct", "previous"]);
+    wait_until(|| get_status(&custodian)["requests"] == json!(["previous"]));
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "1"]);
+
+    restore_with_mirror(&custodian, &later_copy);
+    expect_recovery(&publisher, &custodian, &hash);
+}
+
+#[test]
 fn restore_keeps_a_later_withdrawal_custodian_and_release_time() {
     let [publisher, custodian] = start_line();
     publisher.share_file("a.mp3", b"a");
