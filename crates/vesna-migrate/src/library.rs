@@ -127,6 +127,7 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
             is_auto: false,
             directory_id: None,
             mount_point: None,
+            disk_id: None,
             was_replaced: false,
         };
         changes.put(SHARES, &id, &share);

@@ -142,6 +142,8 @@ pub struct Library {
     scan_history: Mutex<ScanHistory>,
     jobs: HashQueue,
     vanished_contents: Mutex<VanishedContents>,
+    /// The last stat of each entry's file that a scan has since found absent.
+    vanished_stats: Mutex<std::collections::HashMap<Arc<std::ffi::OsStr>, file_stat::FileStat>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     /// The files that are being served, and the file table's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
@@ -204,6 +206,7 @@ impl Library {
             scan_history: Mutex::default(),
             jobs: HashQueue::default(),
             vanished_contents: Mutex::default(),
+            vanished_stats: Mutex::default(),
             threads: Mutex::default(),
             open_files: Mutex::new((Lru::new(), 0)),
             stat_checker: StatChecker::new(),

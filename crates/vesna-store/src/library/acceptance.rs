@@ -401,7 +401,7 @@ impl Transaction<'_> {
         self.record_replacement(path, old_hash);
         if has_other_path && self.copied_hashes.insert(file.hash) {
             for old_path in self.list_deleted_entries(&file.hash, devices) {
-                self.rules.record_move(Path::new(&old_path), path);
+                self.record_move(&old_path, path);
                 self.entries.push((old_path, None));
             }
         }

@@ -93,6 +93,12 @@ impl FileStat {
         self.changed_ns != 0 && self.changed_ns >= other.changed_ns
     }
 
+    /// Returns whether this directory's last change left its entries alone, as its rename does, and
+    /// came after the last change of its entry `child`.
+    pub(crate) fn was_renamed_after(&self, child: &Self) -> bool {
+        self.changed_ns > self.modified_ns.max(child.changed_ns)
+    }
+
     pub(crate) fn has_stored_tree(&self) -> bool {
         self.size > MAX_SIZE_WITHOUT_TREE
     }

@@ -88,6 +88,7 @@ impl Library {
             self.delete_unused_trees();
             if self.jobs.jobs.lock().is_empty() {
                 self.vanished_contents.lock().remove_expired();
+                self.prune_vanished_stats();
             }
         }
         if !is_final {

@@ -26,6 +26,7 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
             is_auto: false,
             directory_id: None,
             mount_point: None,
+            disk_id: None,
             was_replaced: false,
         });
     }

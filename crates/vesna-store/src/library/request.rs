@@ -9,7 +9,7 @@ use vesna_proto::ContentHash;
 use super::file_stat::FileStat;
 use super::keyed_hash::KeyedHash;
 use super::paths::{resolve_path, respell_below, restore_case};
-use super::rules::{Coverage, Rules, find_mount_point};
+use super::rules::{Coverage, Rules, identify_disk};
 use super::state::{AcceptedFile, Exclusion, ShareRule};
 use super::walk::find_walk_root;
 use super::{Library, OmissionReason, names};
@@ -167,6 +167,10 @@ impl Request {
         let current = current.filter(|share| !share.is_file);
         let was_auto = current.as_ref().is_some_and(|share| share.is_auto);
         let had_all_files = current.as_ref().is_some_and(|share| share.all_files);
+        let (mount_point, disk_id) = match existing.filter(|share| share.read_device().is_none()) {
+            Some(share) => (share.mount_point.clone(), share.disk_id),
+            None => identify_disk(root),
+        };
         let share = ShareRule {
             id: existing.map_or_else(|| rules.allocate_share_id(), |share| share.id),
             path: root.clone(),
@@ -180,10 +184,8 @@ impl Request {
                 Some(share) => share.directory_id,
                 None => ShareRule::read_directory_id(root),
             },
-            mount_point: match existing.filter(|share| share.read_device().is_none()) {
-                Some(share) => share.mount_point.clone(),
-                None => Some(find_mount_point(root).to_owned()),
-            },
+            mount_point,
+            disk_id,
             was_replaced: options.directory_names != Some(true)
                 && existing.is_some_and(|share| share.was_replaced),
         };

@@ -6,6 +6,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use super::file_stat::FileStat;
 use super::keyed_hash::{HashKey, KeyedHash};
@@ -259,7 +260,13 @@ impl ShareRule {
         };
         let nearest = directory.ancestors().find(|path| !is_deleted(path))?;
         let is_empty = fs::read_dir(nearest).ok()?.next().is_none();
-        let is_on_own_disk = || self.mount_point.as_deref() == Some(find_mount_point(nearest));
+        let is_on_own_disk = || {
+            let (mount_point, disk_id) = identify_disk(nearest);
+            // No other disk takes the place of the system's.
+            let is_system_disk = mount_point.as_deref() == Some(Path::new("/"));
+            mount_point == self.mount_point
+                && (is_system_disk || (disk_id.is_some() && disk_id == self.disk_id))
+        };
         let is_present = if nearest != directory {
             is_on_own_disk()
         } else {
@@ -274,8 +281,20 @@ impl ShareRule {
     }
 }
 
+/// Returns the values for [`ShareRule::mount_point`] and [`ShareRule::disk_id`] of the canonical `path`.
+pub(super) fn identify_disk(path: &Path) -> (Option<PathBuf>, Option<u64>) {
+    // A file system without that time reports 1970 or 1980.
+    const MIN_CREATION_TIME: Duration = Duration::from_hours(20 * 365 * 24);
+    let mount_point = find_mount_point(path);
+    let created = fs::metadata(mount_point).and_then(|metadata| metadata.created()).ok();
+    let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let disk_id =
+        created.filter(|time| *time > MIN_CREATION_TIME).map(|time| time.as_nanos() as u64);
+    (Some(mount_point.to_owned()), disk_id)
+}
+
 /// Returns where the disk of the canonical `path` is mounted, which may be the root.
-pub(super) fn find_mount_point(path: &Path) -> &Path {
+fn find_mount_point(path: &Path) -> &Path {
     let is_mount_point = |path: &&Path| {
         path.parent().is_none() || platform::is_mount_point(path) || platform::is_mount_root(path)
     };

@@ -289,6 +289,9 @@ impl Scan<'_> {
         }
         if let Some(file) = facts.and_then(|facts| facts.scanned.as_ref()) {
             self.library.vanished_contents.lock().insert(file.hash(), file.stat);
+            if facts.is_some_and(|facts| facts.entry.is_some()) {
+                self.library.vanished_stats.lock().insert(file.path.clone(), file.stat);
+            }
             if file.stat.has_stored_tree() {
                 self.vanished_files.insert(file.stat.state(), file.clone());
             }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
 use super::paths::{resolve_path, respell_below};
-use super::rules::{Coverage, find_mount_point};
+use super::rules::{Coverage, identify_disk};
 use super::state::ShareRule;
 use super::{Library, OmissionReason};
 
@@ -87,11 +87,12 @@ impl Library {
             || (is_starting && table.rules().iter_shares().next().is_some())
     }
 
-    /// Stores the mount point of each share from an earlier release, once it offers a file.
+    /// Stores the disk of each share that offers a file, if it has moved or an earlier release stored none.
     pub(super) fn record_mount_points(&self) {
         let rules = self.get_rules();
         let shares = rules.iter_shares().filter(|share| {
-            share.mount_point.is_none()
+            identify_disk(&share.path) != (share.mount_point.clone(), share.disk_id)
+                && share.path.exists()
                 && self.table.read().get_share_counts(share.id).offered.file_count > 0
                 && share.read_device().is_some()
         });
@@ -102,8 +103,8 @@ impl Library {
         let mut transaction = self.begin_transaction();
         for path in paths {
             if let Some(share) = transaction.rules.get_share(path).cloned() {
-                let mount_point = Some(find_mount_point(path).to_owned());
-                transaction.rules.insert_share(ShareRule { mount_point, ..share });
+                let (mount_point, disk_id) = identify_disk(path);
+                transaction.rules.insert_share(ShareRule { mount_point, disk_id, ..share });
             }
         }
         // The next full scan tries again.

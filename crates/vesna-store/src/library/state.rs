@@ -71,6 +71,10 @@ pub struct ShareRule {
     /// Where its disk was mounted when it was shared. While that holds, an absent path is deleted.
     #[serde(default, with = "crate::path_format::optional")]
     pub mount_point: Option<PathBuf>,
+    /// The creation time of that disk's root, in nanoseconds since 1970, which tells it from another
+    /// disk at `mount_point`. It is absent where the file system has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk_id: Option<u64>,
     /// Whether it hides its directory names, and has accepted files in place of those that may have
     /// moved elsewhere with those names. Only its removal or `--directory-names` ends that.
     #[serde(default)]

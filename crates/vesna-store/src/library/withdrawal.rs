@@ -286,7 +286,7 @@ impl Library {
             return true;
         }
         let mut transaction = self.begin_transaction();
-        transaction.withdraw_paths(&paths);
+        transaction.remove_former_paths(paths);
         transaction.commit_withdrawal()
     }
 

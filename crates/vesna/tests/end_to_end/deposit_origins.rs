@@ -117,6 +117,62 @@ fn removal_of_a_moved_file_keeps_the_missing_files_of_its_former_directory() {
 }
 
 #[test]
+fn removal_of_a_directory_that_changed_after_a_move_keeps_the_pinned_files_of_another() {
+    let [publisher, custodian] = &start_line();
+    deposit_missing_files(publisher, custodian);
+    fs::create_dir(publisher.resolve_path("radio/private")).unwrap();
+    let [old_path, new_path] = ["ivanov", "private"]
+        .map(|name| publisher.resolve_path(format!("radio/{name}/Эфир present.mp3")));
+    fs::rename(old_path, new_path).unwrap();
+    fs::remove_dir(publisher.resolve_path("radio/ivanov")).unwrap();
+    // Change times advance in ticks of up to 10 ms.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    fs::write(publisher.resolve_path("radio/private/Эфир later.mp3"), "later").unwrap();
+    publisher.expect_success(&["share", "remove", "radio/private"]);
+    wait_until_complete(publisher);
+    assert_eq!(get_description(publisher, "deleted"), ["released", "ivanov"]);
+}
+
+#[test]
+fn removal_of_a_renamed_directory_withholds_its_pinned_file_and_leaves_its_former_path_usable() {
+    let [publisher, custodian] = &start_line();
+    deposit_missing_files(publisher, custodian);
+    fs::rename(publisher.resolve_path("radio/ivanov"), publisher.resolve_path("radio/private"))
+        .unwrap();
+    fs::write(publisher.resolve_path("radio/private/Эфир later.mp3"), "later").unwrap();
+    wait_until(|| get_description(publisher, "present")[0] == "withheld");
+    publisher.expect_success(&["share", "remove", "radio/private"]);
+    wait_until_complete(publisher);
+    assert_eq!(get_description(publisher, "deleted")[0], "withheld");
+
+    fs::create_dir(publisher.resolve_path("radio/ivanov")).unwrap();
+    fs::write(publisher.resolve_path("radio/ivanov/Эфир new.mp3"), "new").unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    let omissions = publisher.expect_success(&["share", "omitted"]);
+    assert!(!omissions.contains("ivanov"), "{omissions}");
+    wait_until_complete(publisher);
+    assert_eq!(get_description(publisher, "deleted")[0], "withheld");
+}
+
+#[test]
+fn edition_drops_the_old_name_of_a_pinned_file_that_has_moved() {
+    let [publisher, custodian] = &start_line();
+    publisher.share_file("news/Иванов.mp3", b"present");
+    publisher.share_file("news/Эфир.mp3", b"other");
+    let link = create_edition(publisher, "radio/news");
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    publisher.expect_success(&["deposit", "pin", &blake3::hash(b"present").to_hex()]);
+    fs::create_dir(publisher.resolve_path("radio/misc")).unwrap();
+    rename_directory(publisher, "radio/news/Иванов.mp3", "radio/misc/Аноним.mp3", "misc");
+    publisher.share_file("news/Эфир 2.mp3", b"second");
+    let arguments = ["collection", "create", "radio/news", "--sign", "--title", "Серия"];
+    let edition = &publisher.query_json(&arguments)[0];
+    assert_eq!(edition["stable_link"], link);
+    assert_eq!(edition["file_count"], 2, "{edition}");
+}
+
+#[test]
 fn removal_after_a_restore_withholds_the_pinned_files_of_its_directory() {
     let [mut publisher, custodian] = start_line();
     deposit_missing_files(&publisher, &custodian);

@@ -103,7 +103,12 @@ impl Library {
     /// keeps a file that this library has never had, as in a programme that was partly recovered.
     fn is_held_elsewhere(&self, hash: &ContentHash, is_episode: bool) -> bool {
         if self.has_custodian() {
-            return self.collections.custodian_only_hashes.read().contains(hash);
+            // A pinned file that has moved is offered under its new path, and the old one is private.
+            let has_moved = (self.list_entries(hash).iter())
+                .any(|entry| matches!(entry.state, EntryState::Offered | EntryState::Unknown));
+            return !has_moved
+                && !self.is_content_replaced(hash)
+                && self.collections.custodian_only_hashes.read().contains(hash);
         }
         is_episode && self.find_entry(hash).is_none() && !self.is_content_replaced(hash)
     }

@@ -57,10 +57,23 @@ impl Transaction<'_> {
         files
     }
 
+    /// Removes the shares and the entries at and below the former `paths` of a withdrawn directory.
+    /// It stores no rule for them, since a file that has left them, or appears there, was not named.
+    pub(super) fn remove_former_paths(&mut self, paths: Vec<PathBuf>) {
+        for root in paths {
+            self.rules.remove_shares(|share| share.path.starts_with(&root));
+            let files = self.library.suspend_files(&root).into_iter();
+            self.cancel_publications(|own| own.path.starts_with(&root));
+            self.remove_entries(files.filter_map(|file| Some((file.path, file.entry?))).collect());
+            self.changed_roots.push(root.clone());
+            self.effect.withdrawn_paths.push(root);
+        }
+    }
+
     /// Records where the unaccepted file at `path`, which has `hash`, has come from.
     pub(super) fn record_moves(&mut self, hash: &ContentHash, path: &Path) {
         for old_path in self.list_deleted_entries(hash, &mut ShareDevices::default()) {
-            self.rules.record_move(Path::new(&old_path), path);
+            self.record_move(&old_path, path);
         }
     }
 
