@@ -10,10 +10,9 @@
 withdrawal covers those former paths.
 
 **What failed.** The first form also took one file that was moved out of a deleted directory for a rename, and so hid only copies, which
-`deposit_origins::removal_of_another_directory_keeps_the_files_of_a_deleted_directory_served` forbids. A moved file has a change time that is not before its new
-directory's, and a file in a renamed directory has an earlier one.
+`deposit_origins::removal_of_another_directory_keeps_the_files_of_a_deleted_directory_served` forbids. The present rule is in
+[the entry for its second failure](withdrawal-of-a-directory-hides-unrelated-pinned-files.md).
 
-**Cost.** On Windows, or if that directory changes again before the file is accepted, such a move counts as a rename. A directory of which no file is left cannot be
-recognized, and `share remove` still reports the remaining pins.
+**Cost.** A directory of which no file is left cannot be recognized, and `share remove` still reports the remaining pins.
 
 **Test.** `acceptance::withdrawal_of_a_renamed_directory_covers_the_files_that_were_deleted_from_it` in `vesna-store`.

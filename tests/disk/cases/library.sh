@@ -163,3 +163,24 @@ test_node_without_proc_reads_tags() {
     expect_offered_names procless song.mp3
     kill_node procless
 }
+
+test_share_is_not_deleted_by_another_disk_or_a_move_to_an_absent_one() {
+    mkdir -p swapped-mount/radio swapped-disk
+    echo talk >swapped-mount/radio/talk.mp3
+    run_quietly swapped init --listen 127.0.0.1:0
+    start_node swapped
+    run_quietly swapped share add swapped-mount/radio
+    kill_node swapped
+    mount -t tmpfs tmpfs swapped-disk
+    mv swapped-mount/radio swapped-disk
+    mount --bind swapped-disk swapped-mount
+    start_node swapped
+    wait_until is_name_offered swapped talk.mp3
+    wait_until has_share_field swapped '"is_indexing":false'
+    umount --lazy swapped-mount
+    has_share_field swapped '"is_disk_absent":true' || fail "the moved share counts as deleted"
+    mount -t tmpfs tmpfs swapped-mount
+    has_share_field swapped '"is_disk_absent":true' || fail "another disk counts as the share's"
+    kill_node swapped
+    umount swapped-mount swapped-disk
+}

@@ -132,18 +132,28 @@ impl Inventory {
         if !list.is_redirect() && list.release_unix_s.is_none() {
             return;
         }
+        let mut dependencies = self.list_dependencies(list);
+        if list.is_redirect() {
+            let editions = dependencies.iter().filter_map(|key| self.slots[key].held.row.entry());
+            let corrections = Vec::from_iter(editions.flat_map(|it| self.list_dependencies(it)));
+            dependencies.extend(corrections);
+        }
+        let candidates = keys.iter().copied().chain(dependencies).chain([key]);
+        let releasable = self.filter_releasable(&Vec::from_iter(candidates));
+        if releasable.contains(&key) {
+            *keys = releasable;
+        }
+    }
+
+    /// Returns the waiting editions of the redirect `list`, or the waiting corrections of an edition.
+    fn list_dependencies(&self, list: &ManifestEntry) -> Vec<RowKey> {
         let is_dependency = |key: &RowKey| {
             self.slots.get(key).and_then(|slot| slot.held.row.entry()).is_some_and(|member| {
                 self.waiting.contains(&(member.order, *key))
                     && (list.is_redirect() || member.timing == Timing::Correction)
             })
         };
-        let dependencies = list.members.iter().copied().filter(is_dependency);
-        let candidates = keys.iter().copied().chain(dependencies).chain([key]);
-        let releasable = self.filter_releasable(&Vec::from_iter(candidates));
-        if releasable.contains(&key) {
-            *keys = releasable;
-        }
+        list.members.iter().copied().filter(is_dependency).collect()
     }
 
     /// Returns the waiting rows of the manifest whose entries are `is_selected`.

@@ -3,7 +3,8 @@
 //! A file that the library does not know is somebody else's, and one that is only missing from its
 //! disk is not outdated.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 use vesna_proto::{ContentHash, FileInfo};
 
@@ -22,6 +23,8 @@ pub(super) struct Context {
     /// The stems of the titles of the user's collections, without and with hidden directory names.
     own_titles: BTreeSet<String>,
     hidden_titles: BTreeSet<String>,
+    /// The directories of the collections with each of `own_titles`.
+    title_directories: BTreeMap<String, BTreeSet<PathBuf>>,
     /// The stems of the titles of the listed collections.
     listed_titles: BTreeSet<String>,
     own_keys: Vec<PublisherKey>,
@@ -35,8 +38,13 @@ impl Context {
     ) -> Self {
         let to_stems =
             |titles: BTreeSet<String>| titles.iter().map(|it| to_title_stem(it)).collect();
+        let mut title_directories = BTreeMap::<_, BTreeSet<_>>::new();
+        for (title, directory) in library.list_own_title_directories() {
+            title_directories.entry(to_title_stem(&title)).or_default().insert(directory);
+        }
         Self {
             records,
+            title_directories,
             own_titles: to_stems(library.list_own_titles()),
             hidden_titles: to_stems(library.list_hidden_titles()),
             listed_titles: collections.filter_map(get_title).map(str::to_owned).collect(),
@@ -52,6 +60,15 @@ impl Context {
     /// Returns the stem of the user's title with which `path` starts.
     pub(super) fn find_own_title(&self, path: &str) -> Option<String> {
         iter_title_splits(path).map(|(title, _)| title).find(|it| self.own_titles.contains(it))
+    }
+
+    /// Returns whether the user's `title` is the name of a directory that does not contain `path`.
+    fn is_other_directory_name(&self, title: &str, path: &Path) -> bool {
+        self.title_directories.get(title).is_some_and(|directories| {
+            let mut names = directories.iter().filter_map(|it| it.file_name()?.to_str());
+            names.any(|name| to_title_stem(name) == title)
+                && !directories.iter().any(|directory| path.starts_with(directory))
+        })
     }
 
     /// Returns the number of the removal of `title`, if the user has removed or hidden it.
@@ -75,6 +92,11 @@ impl Comparison<'_> {
         self.library.find_entry(hash).is_some()
             || self.library.is_content_excluded(hash)
             || self.context.records.removals.contains_key(&Removal::Content(*hash))
+    }
+
+    /// Returns whether the file `hash` is accepted, and only missing from its disk.
+    pub(super) fn is_missing(&self, hash: &ContentHash) -> bool {
+        self.list_current_entries(hash).first().is_some_and(|it| it.state == EntryState::Missing)
     }
 
     /// Returns whether the library has the recording `file`, but not under the path that it lists.
@@ -199,6 +221,9 @@ impl Comparison<'_> {
     /// The library may not know a listed collection, which is another publisher's or from before a
     /// lost disk. Its title is outdated only once the user has removed or hidden it.
     fn may_have_title(&self, entry: &LibraryEntry, title: &str) -> bool {
+        if self.context.is_other_directory_name(title, &entry.path) {
+            return false;
+        }
         self.context.own_titles.contains(title)
             || (self.context.listed_titles.contains(title)
                 && self.context.find_title_removal(title).is_none()

@@ -222,7 +222,8 @@ impl Catalogs {
         {
             let comparison =
                 Comparison { library: &self.library, context: &context, title: &catalog };
-            if is_own && comparison.is_known(&file.hash) {
+            // The comparison with the library finds nothing for a file that is only missing.
+            if is_own && comparison.is_known(&file.hash) && !comparison.is_missing(&file.hash) {
                 continue;
             }
             let entry = match get_title(&file) {

@@ -87,13 +87,12 @@ impl Library {
             || (is_starting && table.rules().iter_shares().next().is_some())
     }
 
-    /// Stores the disk of each share that offers a file, if it has moved or an earlier release stored none.
+    /// Stores the disk of each share that is present, if it has moved or an earlier release stored none.
     pub(super) fn record_mount_points(&self) {
         let rules = self.get_rules();
         let shares = rules.iter_shares().filter(|share| {
             identify_disk(&share.path) != (share.mount_point.clone(), share.disk_id)
                 && share.path.exists()
-                && self.table.read().get_share_counts(share.id).offered.file_count > 0
                 && share.read_device().is_some()
         });
         let paths = Vec::from_iter(shares.map(|share| &share.path));

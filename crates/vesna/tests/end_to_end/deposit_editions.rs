@@ -199,6 +199,30 @@ fn episode_after_a_redirect_appears_under_the_stable_link() {
 }
 
 #[test]
+fn correction_in_another_programme_does_not_hold_back_the_redirect_that_a_withdrawal_needs() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    let sign_music = |content: &[u8]| {
+        publisher.write_file("music/song.mp3", content);
+        publisher.expect_success(&["share", "add", "music"]);
+        publisher.expect_success(&["collection", "create", "music", "--sign"]);
+        wait_until_complete(publisher);
+    };
+    sign_music(b"song");
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 6, 0]);
+    redirect_key(publisher);
+    sign_music(b"corrected song");
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    wait_until(|| {
+        let files = publisher.expect_success(&["deposit", "files"]);
+        files.lines().any(|line| line.contains("released") && line.contains("vesna-redirect"))
+    });
+    wait_until_complete(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 3]);
+}
+
+#[test]
 fn episode_that_waits_holds_back_neither_a_redirect_nor_a_withdrawal_after_it() {
     for is_withdrawn in [false, true] {
         let [publisher, custodian, listener] = &start_line();

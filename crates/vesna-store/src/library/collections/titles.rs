@@ -75,6 +75,13 @@ impl Library {
         paths
     }
 
+    /// Returns the title and the directory of each of the user's collections.
+    pub(crate) fn list_own_title_directories(&self) -> Vec<(String, std::path::PathBuf)> {
+        let mut directories = Vec::new();
+        self.visit_own_titles(|title, root| directories.push((title.to_owned(), root.to_owned())));
+        directories
+    }
+
     /// Makes the deposit read the lists again, since a catalog's hold may have changed.
     pub(crate) fn announce_catalog_change(&self) {
         self.collections.revision.fetch_add(1, Ordering::Release);

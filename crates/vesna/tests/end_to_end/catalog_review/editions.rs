@@ -62,6 +62,33 @@ fn retraction_and_rename_by_the_publisher_outlast_the_edition_that_had_the_file(
 }
 
 #[test]
+fn file_that_leaves_a_directory_whose_name_is_a_title_is_outdated() {
+    let node = TestNode::start();
+    let hash = node.share_file("Ivanov/talk.mp3", b"testimony");
+    node.share_file("Ivanov/other.mp3", b"other");
+    node.expect_success(&["collection", "create", "radio/Ivanov"]);
+    create_catalog(&node);
+    node.expect_success(&["catalog", "add", &hash]);
+    assert!(list_outdated_paths(&node).is_empty());
+    fs::create_dir(node.resolve_path("radio/Anonymous")).unwrap();
+    rename_file(&node, "radio/Ivanov/talk.mp3", "radio/Anonymous/talk.mp3");
+    assert_eq!(list_outdated_paths(&node), ["Ivanov/talk.mp3 > Anonymous/talk.mp3"]);
+}
+
+#[test]
+fn deleted_episode_that_the_own_edition_retracts_is_outdated() {
+    let node = TestNode::start();
+    let [link, _] = share_programme(&node);
+    create_catalog(&node);
+    node.expect_success(&["catalog", "add", &link]);
+    fs::remove_file(node.resolve_path("radio/News/Ivanov.mp3")).unwrap();
+    node.share_file("News/Anonymous.mp3", b"redacted");
+    sign_collection(&node, "Evening");
+    node.expect_success(&["catalog", "add", &link]);
+    assert_eq!(list_outdated_paths(&node), ["Evening/Ivanov.mp3"]);
+}
+
+#[test]
 fn edition_that_names_a_removed_file_is_outdated_and_leaves_with_its_successor() {
     let ([publisher, maintainer], [link, hash]) = &list_other_programme();
     maintainer.expect_success(&["catalog", "remove", hash]);
