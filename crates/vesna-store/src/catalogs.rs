@@ -107,6 +107,10 @@ struct Document {
     /// the user has confirmed their editions. Any signature ends [`Catalogs::has_key_moved`].
     #[serde(default)]
     restored_titles: BTreeSet<String>,
+    /// The shards and index nodes that were on disk while the node had no catalog, as after the
+    /// restore of a backup. They may be the only copies, so only their catalog's restore retires them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    orphaned_hashes: BTreeSet<ContentHash>,
 }
 
 /// The most files in [`Document::removed`].
@@ -281,6 +285,7 @@ impl Catalogs {
         {
             return Err(CatalogError::CatalogShardsNotFound { count }.into());
         }
+        let part_hashes = HashSet::<_>::from_iter(catalog.iter_part_hashes());
         let mut session = EditingSession::open(catalog, shards)?;
         let has_dropped_slot = session.editor.catalog().has_dropped_slot();
         if has_dropped_slot {
@@ -297,6 +302,10 @@ impl Catalogs {
         let restored = self.publish_session(title, &session, &[])?;
         self.prune_records(&restored.title, &session);
         self.confirm_edition(&restored.title)?;
+        self.document.update(|document| {
+            document.orphaned_hashes.retain(|hash| !part_hashes.contains(hash));
+            Ok(())
+        })?;
         Ok(restored)
     }
 
@@ -350,6 +359,14 @@ impl Catalogs {
         let key = self.document.update(|document| Ok(*document.key.get_or_insert(new_key)))?;
         let shards = CopyStore::new(path, &key);
         shards.load(&self.is_stopping).add_context("read", shards.path())?;
+        if self.list_editions().is_empty() {
+            let offered =
+                shards.list_copies().into_iter().filter(|it| it.state == CopyState::Offered);
+            self.document.update(|document| {
+                document.orphaned_hashes.extend(offered.map(|copy| copy.file.hash));
+                Ok(())
+            })?;
+        }
         Ok(self.shards.get_or_init(|| shards.into()))
     }
 
@@ -395,7 +412,8 @@ impl Catalogs {
         let shards = self.open_shards()?;
         let edition =
             self.library.publish_catalog(title, totals, &catalog.encode(), disclosed_hashes)?;
-        let mut referenced = HashSet::new();
+        let mut referenced =
+            HashSet::<_>::from_iter(self.document.get_snapshot().orphaned_hashes.iter().copied());
         for edition in self.list_editions() {
             referenced.extend(decode_catalog(edition.body())?.iter_part_hashes());
         }

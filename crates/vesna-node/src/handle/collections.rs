@@ -28,6 +28,19 @@ impl Handle {
         })
     }
 
+    /// Fails if [`Self::create_collection`] would refuse `title`. It accepts no file.
+    pub fn check_collection(
+        &self,
+        path: PathBuf,
+        title: Option<String>,
+        is_signed: bool,
+    ) -> Reply<()> {
+        self.run_procedure(move |handle| {
+            check_absolute_path(&path, "directory")?;
+            Ok(handle.get_library().wait()?.check_collection(&path, title.as_deref(), is_signed)?)
+        })
+    }
+
     /// Returns the title that the collection of the directory `path` gets if none is given.
     pub fn get_default_title(&self, path: PathBuf) -> Reply<String> {
         self.query_library(move |library| Ok(library.get_default_title(&path)))

@@ -2,14 +2,16 @@
 //!
 //! A row there has both where an entry's path came from and what the user has kept since.
 
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
-use super::paths::to_title_stem;
-use super::records::{Decision, EntryKey, Finding, Findings, RecordStore, Removal};
-use crate::{Changeset, DataDirectory, Error, Library, Table};
+use super::collections::list_members;
+use super::paths::{compute_digest, iter_title_splits, join_path, to_title_stem};
+use super::records::{Decision, EntryKey, Finding, Findings, Members, RecordStore, Removal};
+use crate::{Changeset, Collection, DataDirectory, Error, Library, Table};
 
 const ORIGINS: Table<EntryKey, Origin> = Table::new("catalog_origins");
 
@@ -41,6 +43,7 @@ pub(super) fn migrate_origins(
     }
     let (mut records, mut changes) = (store.get_snapshot(), Changeset::default());
     let own_titles = library.list_own_titles();
+    let kept_members = list_kept_members(library, &rows);
     for (key, Origin { title, files, listed_digest }) in rows {
         changes.delete(ORIGINS, &key);
         let (removals, hash) = (Arc::make_mut(&mut records.removals), key.1);
@@ -59,6 +62,24 @@ pub(super) fn migrate_origins(
                 digests.push((*hash, *digest));
             }
         }
+        let mut findings = Findings::new();
+        if listed_digest.is_none() {
+            // The edition still names each file whose loss was kept, and that may be shared again.
+            let content = library.read_stored_edition(&hash);
+            let members = match content.and_then(|content| Collection::parse(&content).ok()) {
+                Some(collection) => list_members(&collection),
+                None => kept_members
+                    .get(&(key.0.clone(), title.as_deref().map(to_title_stem)))
+                    .cloned()
+                    .unwrap_or_default(),
+            };
+            let row_hashes = HashSet::<_>::from_iter(files.iter().map(|(hash, _)| *hash));
+            for (hash, digest) in members.into_iter().filter(|it| !row_hashes.contains(&it.0)) {
+                digests.push((hash, digest));
+                let is_excluded = library.is_content_excluded(&hash);
+                findings.extend(is_excluded.then_some((hash, Finding::Excluded)));
+            }
+        }
         let finding = match (listed_digest, files.first()) {
             (None, _) => {
                 Arc::make_mut(&mut records.members).insert(hash, digests);
@@ -71,13 +92,41 @@ pub(super) fn migrate_origins(
             }
             (Some(_), Some((_, SourcePath::Unverified(_)))) => None,
         };
-        if let Some(finding) = finding {
+        findings.extend(finding.map(|finding| (hash, finding)));
+        if !findings.is_empty() {
             let title = title.as_deref().map(to_title_stem);
-            let decision =
-                Decision { listed_digest, title, findings: Findings::from([(hash, finding)]) };
+            let decision = Decision { listed_digest, title, findings };
             Arc::make_mut(&mut records.decisions).insert((to_title_stem(&key.0), hash), decision);
         }
     }
     store.replace_records(records, changes);
     Ok(())
+}
+
+/// Returns the recordings whose loss was kept, by their catalog and their collection's title stem.
+/// Each listed edition of that collection may name them.
+fn list_kept_members(
+    library: &Library,
+    rows: &[(EntryKey, Origin)],
+) -> BTreeMap<(String, Option<String>), Members> {
+    let mut members = BTreeMap::<_, Members>::new();
+    for ((catalog, hash), origin) in rows.iter().filter(|(_, origin)| origin.files.is_empty()) {
+        let Some(listed_digest) = origin.listed_digest else { continue };
+        let title = origin.title.as_deref();
+        let member = library.list_entries(hash).iter().find_map(|entry| {
+            let path = join_path(&entry.file.directory, &entry.file.name);
+            // A row has no title if that is also the name of the file's directory.
+            let listed_path = (iter_title_splits(&path).map(|(_, rest)| rest).chain([&*path]))
+                .map(|rest| join_path(title.unwrap_or_default(), rest))
+                .find(|candidate| compute_digest(candidate) == listed_digest)?;
+            let mut splits = iter_title_splits(&listed_path);
+            let split = splits.find(|it| title.is_none_or(|title| it.0 == to_title_stem(title)));
+            split.map(|(stem, rest)| (stem, compute_digest(rest)))
+        });
+        if let Some((stem, digest)) = member.or(title.map(|it| (to_title_stem(it), listed_digest)))
+        {
+            members.entry((catalog.clone(), Some(stem))).or_default().push((*hash, digest));
+        }
+    }
+    members
 }

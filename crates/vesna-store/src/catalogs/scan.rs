@@ -45,6 +45,9 @@ struct ShardScan {
     statements: Vec<Announcement>,
     /// Whether the library knows one of the recordings. If not, no [`Context`] changes the result.
     has_known_file: bool,
+    /// The excluded recordings, and whether each needs unlisting. The withdrawal of a later version
+    /// changes that, and has a hash that `fingerprints` may lack.
+    exclusions: Vec<(ContentHash, bool)>,
     undecided_recordings: Vec<UndecidedEntry>,
 }
 
@@ -126,6 +129,9 @@ impl Catalogs {
             }
             None => scan.shards.clear(),
         }
+        scan.shards.retain(|_, shard| {
+            shard.exclusions.iter().all(|it| self.library.needs_unlisting(&it.0) == it.1)
+        });
         scan.revision = revision;
         let mut keys = HashSet::new();
         for edition in editions {
@@ -167,6 +173,10 @@ impl Catalogs {
             let (collections, mut recordings): (Vec<_>, Vec<_>) =
                 shard.files().iter().partition(|file| get_title(file).is_some());
             recordings.retain(|file| comparison.is_known(&file.hash));
+            let exclusions = (recordings.iter())
+                .filter(|file| self.library.is_content_excluded(&file.hash))
+                .map(|file| (file.hash, self.library.needs_unlisting(&file.hash)))
+                .collect();
             let undecided = recordings.iter().filter_map(|&file| {
                 let findings = comparison.compare_recording(file);
                 let (catalog, file) =
@@ -182,6 +192,7 @@ impl Catalogs {
                     .filter(|file| FileKind::from_name(&file.name) == FileKind::Statement)
                     .filter_map(Announcement::from_file)
                     .collect(),
+                exclusions,
                 has_known_file: !recordings.is_empty(),
                 undecided_recordings: undecided.collect(),
             };

@@ -392,7 +392,7 @@ impl Transaction<'_> {
         let old_entry = slot.and_then(|slot| slot.facts.entry).filter(|old| old.hash != file.hash);
         let old_hash = old_entry.map(|old| old.hash);
         self.effect.replaced.extend(old_hash);
-        self.corrected_contents.extend(old_entry.map(|old| (old.hash, Some(old.size))));
+        self.corrected_contents.extend(old_entry.map(|old| (old.hash, Some(old.size), file.hash)));
         if table.find_known_path(path).is_some() {
             self.known_paths.push((self.rules.key.hash_path(path), None));
         }

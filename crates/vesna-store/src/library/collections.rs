@@ -159,6 +159,13 @@ impl Library {
             .pop()
     }
 
+    /// Returns the stored content of the edition `hash`, even if it is not offered.
+    pub(crate) fn read_stored_edition(&self, hash: &ContentHash) -> Option<Vec<u8>> {
+        let offerings = self.get_offerings();
+        let mut editions = offerings.iter().flat_map(|offering| offering.record.iter_editions());
+        editions.find(|edition| edition.file.hash == *hash).map(|edition| edition.content.to_vec())
+    }
+
     /// Takes the withdrawn files out of the user's own collections, and erases the fetched ones
     /// that have left the shares. A second call changes nothing.
     pub(super) fn prune_collections(&self) -> Result<(), Error> {

@@ -106,9 +106,15 @@ impl Library {
         self.table.read().find_exclusion(hash).is_some()
     }
 
-    /// Returns whether `hash` is excluded, and the user has not chosen to keep it in own catalogs.
+    /// Returns whether `hash` is excluded, and the user has not chosen to keep it in own catalogs
+    /// since its own withdrawal or that of a later version.
     pub(crate) fn needs_unlisting(&self, hash: &ContentHash) -> bool {
-        self.table.read().find_exclusion(hash).is_some_and(|exclusion| !exclusion.is_kept_listed)
+        let table = self.table.read();
+        table.find_exclusion(hash).is_some_and(|exclusion| {
+            !exclusion.is_kept_listed
+                || (!exclusion.is_kept_without_successor
+                    && table.has_withdrawn_successor(exclusion))
+        })
     }
 
     /// Records that own catalogs go on listing those of `hashes` that are excluded.
@@ -119,9 +125,10 @@ impl Library {
         let mut transaction = self.begin_transaction();
         for hash in hashes {
             if let Some(old) = transaction.find_exclusion(&hash) {
-                transaction
-                    .exclusions
-                    .insert(hash, Some(Exclusion { is_kept_listed: true, ..old }));
+                let is_kept_without_successor = self.table.read().has_withdrawn_successor(&old);
+                let exclusion =
+                    Exclusion { is_kept_listed: true, is_kept_without_successor, ..old };
+                transaction.exclusions.insert(hash, Some(exclusion));
             }
         }
         transaction.commit()

@@ -349,6 +349,15 @@ impl FileTable {
         self.exclusions.get(&self.rules.key.hash_content(hash))
     }
 
+    /// Returns whether a version that has replaced the content of `exclusion` is withdrawn.
+    pub(super) fn has_withdrawn_successor(&self, exclusion: &Exclusion) -> bool {
+        let find_successor = |exclusion: &Exclusion| self.exclusions.get(&exclusion.successor?);
+        // Rows from two backups may form a cycle.
+        std::iter::successors(find_successor(exclusion), |it| find_successor(it))
+            .take(self.exclusions.len())
+            .any(Exclusion::is_withdrawal)
+    }
+
     pub(super) fn has_excluded_size(&self, size: u64) -> bool {
         let size = self.rules.key.hash_size(size);
         let mut later = self.excluded_sizes.range((size, KeyedHash(Default::default()))..);

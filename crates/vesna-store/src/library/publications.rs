@@ -295,7 +295,7 @@ impl Library {
         };
         let replaced = transaction.rules.publications.extract_if(.., is_replaced);
         let earlier_versions = replaced.filter(|old| old.hash != *hash && !old.is_signed);
-        transaction.corrected_contents.extend(earlier_versions.map(|old| (old.hash, None)));
+        transaction.corrected_contents.extend(earlier_versions.map(|old| (old.hash, None, *hash)));
         transaction.rules.publications.push(publication.clone());
         transaction.changed_roots.push(path.clone());
         transaction.scanned_file = Some(file.clone());

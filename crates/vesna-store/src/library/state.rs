@@ -159,6 +159,12 @@ pub struct Exclusion {
     /// Whether the user has chosen, after the last withdrawal, that own catalogs go on listing it.
     #[serde(default)]
     pub is_kept_listed: bool,
+    /// The content that has replaced it. A withdrawal of that questions `is_kept_listed` again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<KeyedHash>,
+    /// Whether the user has last set `is_kept_listed` while a later version was withdrawn.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_kept_without_successor: bool,
     /// The number of the transaction that last added to it, or 0 if that was in an earlier run.
     #[serde(skip)]
     pub serial: u64,

@@ -102,8 +102,9 @@ pub(super) struct Transaction<'a> {
     pub(super) entries: Vec<(Arc<OsStr>, Option<AcceptedFile>)>,
     pub(super) exclusions: BTreeMap<ContentHash, Option<Exclusion>>,
     pub(super) known_paths: Vec<(KeyedHash, Option<KnownPath>)>,
-    /// The contents that another one replaces at their paths, with their sizes if those are known.
-    pub(super) corrected_contents: Vec<(ContentHash, Option<u64>)>,
+    /// The contents that another one replaces at their paths, with their sizes if those are known,
+    /// and that other content.
+    pub(super) corrected_contents: Vec<(ContentHash, Option<u64>, ContentHash)>,
     /// The content that the command withdraws by its hash.
     pub(super) withdrawn_content: Option<ContentHash>,
     /// A file that the command has read itself, since a scan skips a withdrawn path.
@@ -218,13 +219,15 @@ impl Transaction<'_> {
         let new_hashes = self.entries.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.hash));
         let waiting = self.rules.publications.iter().filter(|own| !own.is_signed);
         let kept_hashes: HashSet<_> = new_hashes.chain(waiting.map(|own| own.hash)).collect();
-        for (hash, size) in std::mem::take(&mut self.corrected_contents) {
+        for (hash, size, successor) in std::mem::take(&mut self.corrected_contents) {
             let has_other_entry = (self.library.table.read().find_entries(&hash))
                 .any(|slot| !changed_paths.contains(&slot.path));
             if size != Some(0) && !has_other_entry && !kept_hashes.contains(&hash) {
                 let old = self.find_exclusion(&hash).unwrap_or_default();
                 let size = size.map(|size| self.rules.key.hash_size(size)).or(old.size);
-                let exclusion = Exclusion { is_replaced: true, size, serial: self.serial(), ..old };
+                let successor = Some(self.rules.key.hash_content(&successor));
+                let exclusion =
+                    Exclusion { is_replaced: true, size, successor, serial: self.serial(), ..old };
                 self.exclusions.insert(hash, Some(exclusion));
             }
         }

@@ -97,6 +97,7 @@ pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/collections", get(list_collections))
         .route("/api/collections/title", post(get_default_title))
+        .route("/api/collections/check", post(check_collection))
         .route("/api/collections/create", post(create_collection))
         .route("/api/collections/remove", post(remove_collection))
         .route("/api/publishers", get(list_publishers))
@@ -121,6 +122,11 @@ async fn get_default_title(
 ) -> JsonResult<DefaultTitle> {
     let title = app.node.get_default_title(resolve_path("path", &request.path)?).await?;
     Ok(Json(DefaultTitle { title }))
+}
+
+async fn check_collection(app: App, Input(request): Input<CollectionRequest>) -> JsonResult<()> {
+    let path = resolve_path("path", &request.path)?;
+    Ok(Json(app.node.check_collection(path, request.title, request.sign).await?))
 }
 
 async fn create_collection(

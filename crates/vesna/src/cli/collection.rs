@@ -79,8 +79,10 @@ pub(super) fn run_command(
             if title.is_none() && !yes && can_prompt() {
                 confirm_default_title(client, &path)?;
             }
+            let request = CollectionRequest { path: path.clone(), title, sign, offered_only: true };
             // The node refuses any other path, with the reason.
             if is_shared_directory(client, &path)? {
+                client.post::<()>("collections/check", &request)?;
                 let is_asked = share::should_ask(yes, format);
                 let progress = share::accept_files(client, &path, false, is_asked)?;
                 if progress.accepted_file_count > 0 {
@@ -88,7 +90,6 @@ pub(super) fn run_command(
                     print_notice(format_args!("Accepted {files}."));
                 }
             }
-            let request = CollectionRequest { path, title, sign, offered_only: true };
             create_collection(client, &request, format)
         }
         CollectionCommand::Show { link } => show_collection(client, link, format),

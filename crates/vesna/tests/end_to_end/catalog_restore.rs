@@ -138,3 +138,28 @@ fn known_issue_restore_undoes_a_removal_that_reached_no_mirror() {
     let file_count = &successor.query_json(&["catalog", "list"])[0]["file_count"];
     assert_eq!(file_count, 0, "known issue: the removed file is listed");
 }
+
+#[test]
+fn new_catalog_keeps_the_shards_that_have_outlasted_the_restore_of_a_backup() {
+    let [mut maintainer, _entry] = start_line();
+    create_catalog(&maintainer);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("1.mp3", b"1")]);
+    // A stop saves the entry's address.
+    maintainer.stop_process();
+    let mut restored = crate::backup::export_to_new_home(&maintainer);
+    let shard_directory = restored.resolve_path("data/catalogs");
+    fs::create_dir_all(&shard_directory).unwrap();
+    let mut expected_paths = Vec::new();
+    for entry in fs::read_dir(maintainer.resolve_path("data/catalogs")).unwrap().flatten() {
+        let path = shard_directory.join(entry.file_name());
+        fs::copy(entry.path(), &path).unwrap();
+        expected_paths.push(path);
+    }
+    assert!(!expected_paths.is_empty());
+    crate::backup::import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
+    restored.wait_for_friends();
+    restored.expect_success(&["catalog", "create", "Second", "--planned-gb", "0.1"]);
+    restored.expect_success(&["catalog", "add", &restored.share_file("2.mp3", b"2")]);
+    assert!(expected_paths.iter().all(|path| path.exists()), "a shard is deleted");
+}

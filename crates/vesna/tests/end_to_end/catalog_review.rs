@@ -91,6 +91,23 @@ fn decision_to_keep_lasts_until_the_file_is_withdrawn_again() {
 }
 
 #[test]
+fn withdrawal_of_a_corrected_file_outdates_its_kept_earlier_version() {
+    let (mut node, _) = list_own_files();
+    node.share_file("News/1.mp3", b"second version");
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
+    node.expect_success(&["catalog", "review", "--keep"]);
+    node.share_file("News/1.mp3", b"third version");
+    rename_file(&node, "radio/News/1.mp3", "radio/News/one.mp3");
+    assert!(list_outdated_paths(&node).is_empty());
+    expect_undecided(&node, &["share", "remove", "radio/News/one.mp3"]);
+    node.kill();
+    node.run(&[]);
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
+    node.expect_success(&["catalog", "review", "--keep"]);
+    assert!(list_outdated_paths(&node).is_empty());
+}
+
+#[test]
 fn edit_rename_and_hidden_directory_are_outdated_and_a_deleted_file_is_not() {
     let (node, _) = list_own_files();
     rename_file(&node, "radio/News/1.mp3", "radio/News/one.mp3");
@@ -474,4 +491,19 @@ fn upgrade_from_311cb78_keeps_each_decision_and_each_open_question() {
     rename_file(&node, "radio/chosen.wav", "radio/any.wav");
     rename_file(&node, "radio/kept-anonymous.wav", "radio/witness.wav");
     assert_eq!(list_outdated_paths(&node), ["kept-renamed.wav > witness.wav"]);
+}
+
+#[test]
+fn rename_after_the_upgrade_outdates_an_edition_whose_withdrawn_file_was_kept() {
+    const ROOT: &str = "/tmp/vesna-fixture-311cb78-edition";
+    let _lock_file = extract_archive("311cb78-edition", ROOT);
+    let mut node = TestNode::adopt(format!("{ROOT}/maintainer").into());
+    node.run(&[]);
+    node.wait_for_indexing();
+    assert!(list_outdated_paths(&node).is_empty());
+    rename_file(&node, "radio/News/Ivanov.wav", "radio/News/Anonymous.wav");
+    assert_eq!(
+        list_outdated_paths(&node),
+        ["News.vesna-collection", "News/Ivanov.wav > News/Anonymous.wav"]
+    );
 }

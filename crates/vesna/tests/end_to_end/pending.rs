@@ -200,7 +200,13 @@ fn refused_collection_reports_the_files_that_it_has_accepted() {
     node.share_file("1.mp3", b"first");
     node.expect_success(&["collection", "create", "radio", "--sign", "--title", "News"]);
     node.write_file("radio/2.mp3", b"second");
-    let mut command = node.build_command(&["collection", "create", "radio", "--title", "Other"]);
+    node.expect_failure(&["collection", "create", "radio", "--title", "Other"], "News");
+    assert_eq!(list_public_names(&node), ["/1.mp3"]);
+    // Only the acceptance shows that a hidden subdirectory has a file.
+    fs::remove_file(node.resolve_path("radio/2.mp3")).unwrap();
+    node.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    node.write_file("radio/guests/3.mp3", b"third");
+    let mut command = node.build_command(&["collection", "create", "radio"]);
     let output = command.output().unwrap();
     assert!(!output.status.success());
     assert!(String::from_utf8(output.stderr).unwrap().contains("Accepted 1 file"));

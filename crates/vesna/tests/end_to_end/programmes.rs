@@ -302,3 +302,19 @@ fn known_issue_slow_clock_of_a_sole_friend_delays_an_episode() {
     publisher.wait_for_indexing();
     assert!(list_stages(&publisher) != ["unconfirmed"], "the episode waits for the friend's clock");
 }
+
+#[test]
+fn collection_with_a_refused_title_has_accepted_no_file() {
+    let node = TestNode::start();
+    node.share_file("a/1.mp3", b"1");
+    node.share_file("b/2.mp3", b"2");
+    node.expect_success(&["collection", "create", "radio/a", "--sign", "--title", "News"]);
+    node.write_file("radio/b/3.mp3", b"3");
+    for title in ["News", &"long".repeat(100)] {
+        let arguments = ["collection", "create", "radio/b", "--sign", "--title", title];
+        assert_eq!(node.build_command(&arguments).output().unwrap().status.code(), Some(1));
+        assert_eq!(node.query_json(&["status"])[0]["shared_file_count"], 2);
+    }
+    node.expect_success(&["collection", "create", "radio/b", "--sign", "--title", "Talks"]);
+    assert_eq!(node.query_json(&["status"])[0]["shared_file_count"], 3);
+}

@@ -9,7 +9,7 @@ use super::offering::{Offering, decode_name, name_member};
 use super::record::{Origin, Record, StoredEdition};
 use super::revision::encode_unsigned;
 use super::storage::{Ending, append_record};
-use crate::collection::{MAX_TITLE_LEN, Signer, normalize_title};
+use crate::collection::{MAX_TITLE_LEN, Signer, check_title, normalize_title};
 use crate::library::cache::ScannedFile;
 use crate::library::transaction::Transaction;
 use crate::library::{Library, ShareOptions};
@@ -34,8 +34,40 @@ impl Library {
         is_signed: bool,
     ) -> Result<OwnCollection, Error> {
         let root = self.resolve_shared_directory(path)?;
+        self.check_collection(&root, title, is_signed)?;
         self.accept_files(&root, ShareOptions::default(), &|_| {})?;
         self.publish_collection(&root, title, is_signed)
+    }
+
+    /// Fails if [`Self::publish_collection`] would refuse `title`, or a hidden directory name of an
+    /// offered file. It precedes the acceptance of the pending files, which offers them.
+    pub fn check_collection(
+        &self,
+        path: &Path,
+        title: Option<&str>,
+        is_signed: bool,
+    ) -> Result<(), Error> {
+        let root = self.resolve_shared_directory(path)?;
+        let has_title = title.is_some();
+        let title = title.map_or_else(|| self.get_default_title(&root), normalize_title);
+        self.prune_collections()?;
+        // The acceptance gives each entry the depth that the rules allow.
+        let has_hidden_directory = self.list_offered_files(&root).iter().any(|local| {
+            let depth = name_member(&root, &local.path).map_or(0, |it| it.matches('/').count());
+            usize::from(self.get_directory_depth(&local.path)) < depth
+        });
+        if has_hidden_directory {
+            return Err(Error::CollectionNeedsDirectoryNames { path: root });
+        }
+        check_title(&title)?;
+        let mut offerings = self.get_offerings().to_vec();
+        let previous = offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
+        let has_hidden_names = self.has_hidden_names(&root, &title);
+        self.check_title(previous.as_deref(), &title, has_title, has_hidden_names)?;
+        if is_signed || previous.is_some_and(|old| old.get_own().is_some()) {
+            self.release_title(&mut offerings, &title)?;
+        }
+        Ok(())
     }
 
     /// Makes and offers the collection of the offered files in the directory `path`, durably. It
