@@ -25,16 +25,25 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [Thousands of downloads exceeded the bound on memory](waiting-downloads-exceed-memory-limit.md) | `pausing_a_long_list_exceeds_the_memory_bound` |
 | [Withdrawing 40,000 files exceeds the memory bound](large-withdrawal-exceeds-memory-bound.md) | `large_withdrawal_exceeds_the_memory_bound` |
 | [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | `continued_searches_exceed_the_memory_bound_of_a_busy_relay` |
+| [A file that has moved to another share is left out](accept-withholds-a-file-that-moved-to-another-share.md) | `accept_withholds_a_file_that_moved_to_another_share` |
 | [`--auto` takes a renamed file or directory for new](auto-accepts-a-renamed-file.md) | `auto_accepts_an_excerpt_of_a_withdrawn_file` |
-| [A catalog omits the second name of a repeated episode](catalog-omits-the-rerun-of-an-episode.md) | None |
+| [A catalog omits the second name of a repeated episode](catalog-omits-the-rerun-of-an-episode.md) | `catalog_omits_the_rerun_of_an_episode` |
 | [A removal from a catalog waits for the maintainer's own files](catalog-removal-waits-for-own-files.md) | `removal_from_a_catalog_waits_for_a_missing_file`, `kept_withdrawn_file_holds_back_its_catalog` |
 | [An encrypted disk showed what its owner publishes (fixed but for totals)](encrypted-disk-shows-its-tables.md) | `encrypted_database_shows_its_downloads_and_long_rows` |
 | [A friend that missed the news of a proxy dials directly (partly fixed)](friend-that-missed-a-proxy-dials-directly.md) | `friend_that_was_offline_dials_directly_until_a_beacon` |
+| [A full disk refuses the lower quota that the status advises](full-mirror-disk-refuses-the-lower-quota-that-the-status-advises.md) | `full_mirror_disk_refuses_the_lower_quota_that_the_status_advises` |
+| [A hung disk keeps the wipe from the downloads on other disks](hung-download-stick-keeps-the-wipe-from-other-disks.md) | `hung_download_stick_keeps_the_wipe_from_other_disks` |
+| [An import cannot bring back a removed episode](import-cannot-bring-back-a-removed-episode.md) | `import_cannot_bring_back_a_removed_episode` |
 | [A list keeps the former name of a withdrawn file](list-keeps-a-former-name.md) | `collection_names_a_deleted_file_until_a_command` |
+| [A missing episode of one programme takes the link of another offline](missing-episode-holds-back-the-redirect.md) | `withdrawal_takes_a_link_offline_while_a_missing_episode_holds_the_redirect` |
 | [About 2% of new shards get no mirror by weight](new-shard-has-no-mirror.md) | `some_new_shards_have_no_mirror_before_repair` |
+| [After a pause and a resume, a long series completes no episode](pause-stops-a-series-from-completing.md) | `pause_and_resume_stops_a_series_from_completing` |
+| [A pinned file at a former custodian is reported as lost](pinned-file-at-a-former-custodian-is-reported-as-lost.md) | `pinned_file_at_a_former_custodian_is_reported_as_lost` |
 | [A restored node does not know its user's later decisions](restore-lacks-later-decisions.md) | None |
+| [A restored custodian resumes a deposit that it had deleted](restore-resumes-a-deleted-deposit.md) | `restore_resumes_a_deposit_that_the_custodian_deleted` |
 | [A restore lists the files of a removal that reached no mirror](restore-undoes-a-removal-that-reached-no-mirror.md) | `restore_undoes_a_removal_that_reached_no_mirror` |
 | [`publish --at` refuses a full date without a confirmed clock](time-needs-an-online-friend.md) | `slow_clock_of_a_sole_friend_delays_an_episode` |
+| [The wipe misses a trashed download after Delete](wipe-misses-a-trashed-download-after-delete.md) | `wipe_misses_a_trashed_download_after_delete` |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
@@ -102,6 +111,8 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A batch of stable links starts a thread for each](batch-of-stable-links-starts-a-thread-for-each.md)
 - [The browser's profile kept paths and names after a wipe](browser-profile-keeps-names.md)
 - [`catalog add` listed a file that was withdrawn while it ran](catalog-add-lists-a-file-that-was-withdrawn-meanwhile.md)
+- [A catalog keeps the name of a directory that is also a title](catalog-keeps-a-directory-name-that-is-also-a-title.md)
+- [A catalog keeps an episode that the user's own edition has retracted](catalog-keeps-an-episode-that-its-own-edition-retracts.md)
 - [A catalog listed the old version of an edited file without a question](catalog-lists-the-old-version-of-an-edited-file.md)
 - [The catalog of a lost working key could not be restored by its link](catalog-of-a-lost-working-key-cannot-be-restored.md)
 - [The catalog's review decided entries that nobody had seen, and made wrong proposals](catalog-review-decides-entries-that-were-not-shown.md)
@@ -109,6 +120,7 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A restored catalog with `/` in its title missed renames](catalog-title-with-slash-loses-restored-origins.md)
 - [A completed download does not play after a power cut](completed-download-does-not-play-after-a-power-cut.md)
 - [A catalog kept the episode that its publisher had corrected](corrected-episode-stays-in-the-catalog.md)
+- [A correction in one programme takes the link of another offline](correction-holds-back-the-redirect-of-another-programme.md)
 - [A correction held back the scheduled episodes until the weekly release](correction-holds-back-timed-edition.md)
 - [A crafted tag ended the node at every start](crafted-tag-ends-the-node.md)
 - [A popular stable link opened a random old edition](custodian-announces-old-editions.md)
@@ -128,9 +140,11 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A download is saved below an absent disk that has no recorded download](download-is-saved-below-an-absent-disk-without-records.md)
 - [Downloads do not play after their disk returns](downloads-are-unplayable-after-their-disk-returns.md)
 - [After a restore to another path, an edit left the old version served](edit-after-a-restore-to-another-path.md)
+- [An edition keeps the old name of a pinned file that has moved](edition-keeps-the-old-name-of-a-moved-pinned-file.md)
 - [An edition retracts the episodes that the node cannot see](edition-retracts-unseen-episodes.md)
 - [An export after a redirect wrote the programme a second time](export-after-a-redirect-duplicates-the-programme.md)
 - [An export copies a file that is withdrawn meanwhile](export-copies-a-withdrawn-file.md)
+- [A `collection create` that is refused has already offered the pending files](failed-collection-create-offers-pending-files.md)
 - [A failed `publish` makes the episode public](failed-publish-is-public.md)
 - [A failed `publisher redirect` replaces the key](failed-redirect-replaces-the-key.md)
 - [A restore that failed had destroyed the node](failed-restore-destroys-the-node.md)
@@ -158,15 +172,19 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [`listen` says that a collection has no download](listen-misnames-an-opened-collection.md)
 - [`listen --url` logged in as a page](listen-url-is-a-login.md)
 - [A lock left a command's stream open](lock-leaves-a-stream-open.md)
+- [A locked node gave its keys to another person's backup](locked-node-merges-into-a-foreign-backup.md)
 - [A withdrawal asked nothing after `catalogs.vesna` was lost](lost-catalog-document-empties-the-review.md)
 - [A node that does not relay never learned that a friend's clock was corrected](metered-node-keeps-a-friends-wrong-clock.md)
 - [A mirror wrote below its absent disk, and evicted copies when that returned](mirror-ignores-its-mount.md)
 - [The page showed a starting mirror as off, and did not mention a cleared setting](mirror-starts-unseen.md)
 - [A moved share cannot continue its stable link](moved-share-keeps-its-title.md)
+- [A new catalog deletes the shards that the restore of a backup has kept](new-catalog-deletes-the-shards-that-a-restore-kept.md)
 - [New links have the revoked root key](new-link-has-a-revoked-key.md)
 - [An older database erased the only key of a deposit](older-database-erases-deposit-key.md)
 - [1,024 open searches lock the owner out of the API](open-searches-lock-the-owner-out-of-the-api.md)
+- [Another disk at the mount point hides the deposit](other-disk-at-the-mount-point-hides-the-deposit.md)
 - [An output file that has the content is refused](output-file-with-the-content-is-refused.md)
+- [The page recorded a backup that the browser had not saved](page-confirms-an-unsaved-backup.md)
 - [The page preselects a file that the user has left out](page-preselects-a-private-file.md)
 - [The page's wipe fails during a preview](page-wipe-fails-during-a-preview.md)
 - [A new passphrase during a preview stops the node](passphrase-during-a-preview-stops-the-node.md)
@@ -192,8 +210,12 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [An old copy brings back the uncut version of a corrected episode](replaced-version-is-accepted-again.md)
 - [A restore closed a deposit that was started again](restore-closes-later-deposit.md)
 - [A restore deleted the deposits of a lost database](restore-deletes-deposits-without-an-account.md)
+- [A restore deleted a mirror's copies of the catalog's shards](restore-deletes-the-shards-of-a-mirror.md)
+- [A deposit that was accepted again lost its older copies](restore-drops-the-older-key-of-a-deposit.md)
+- [A restore over one damaged page dropped intact withdrawals](restore-drops-the-rows-behind-a-damaged-page.md)
 - [After a restore, daily episodes waited behind a scheduled one](restore-loses-a-release-time.md)
 - [A restore dropped what the replaced node knew](restore-prefers-the-older-state.md)
+- [A restore returned to keys that the user had given up](restore-returns-superseded-keys.md)
 - [A restore to another path offered withdrawn directories](restore-to-another-path-offers-withdrawn-directories.md)
 - [A restore deleted the only copy of a file that was shared again](restored-withdrawal-deletes-only-copy.md)
 - [The steps for an arrest save a revocation of the wrong key](revocation-of-the-wrong-key.md)
@@ -205,6 +227,7 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A name under an unknown key was offered without a flag](unknown-tag-passes-as-clean.md)
 - [An unknown time zone was read as UTC, and a renamed one was refused](unknown-time-zone-is-read-as-utc.md)
 - [An upgrade needed five times the documented space](upgrade-needs-five-times-the-space.md)
+- [After the upgrade, a listed edition keeps a renamed file's old name without a question](upgraded-catalog-keeps-an-edition-with-an-old-name.md)
 - [Behind a VPN, every network with one subnet was the same](vpn-hides-the-router.md)
 - [A waiting download is saved below the empty mount point of a new download directory](waiting-download-is-saved-below-an-empty-mount-point.md)
 - [A download that waited for space hid its collection from lookups](waiting-download-takes-every-hit.md)
@@ -216,6 +239,9 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A withdrawal during `catalog restore` stopped the deposit's thread for good](withdrawal-during-catalog-restore-deadlocks.md)
 - [Sharing a directory again publishes a scheduled episode](withdrawal-ends-an-embargo.md)
 - [A withdrawal misses a pinned file after its directory was renamed](withdrawal-misses-a-pinned-file-after-a-rename.md)
+- [A withdrawal asks nothing about the earlier version that the catalog lists](withdrawal-misses-the-kept-earlier-version-in-the-catalog.md)
+- [The withdrawal of a directory hides the pinned files of another](withdrawal-of-a-directory-hides-unrelated-pinned-files.md)
+- [The withdrawal of a renamed directory withdraws its former path](withdrawal-of-a-renamed-directory-withdraws-its-former-path.md)
 - [A withdrawal forgets the files that it could not hash in 20 s](withdrawal-stops-reading-after-its-timeout.md)
 - [A withdrawal reaches the custodian only after a large acceptance is indexed](withdrawal-waits-for-a-stored-acceptance.md)
 - [A withdrawn copy on a returning disk was deleted only when the publisher connected](withdrawn-copy-waits-on-returned-disk.md)
