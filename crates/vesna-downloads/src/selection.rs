@@ -14,10 +14,15 @@ pub enum Selection {
     All,
     /// The files that the edition adds, and the unfinished and altered ones. None is declined.
     Added,
-    /// The files with these hashes that the user has not deleted, from a removable disk. It declines
-    /// no other file, starts no transfer, and is not stored.
+    /// The files with these hashes, from a removable disk. It declines no other file, starts no
+    /// transfer, and is not stored.
     #[serde(skip)]
-    Imported(BTreeSet<ContentHash>),
+    Imported {
+        /// The hashes of the disk's files.
+        hashes: BTreeSet<ContentHash>,
+        /// Whether it also selects the files that the user has deleted.
+        includes_deleted: bool,
+    },
     /// The files with these paths, below them, or with these hashes, declined or not. Those that
     /// are saved are verified.
     #[serde(untagged)]
@@ -26,7 +31,7 @@ pub enum Selection {
 
 impl Selection {
     pub(crate) fn is_import(&self) -> bool {
-        matches!(self, Self::Imported(_))
+        matches!(self, Self::Imported { .. })
     }
 
     /// Returns whether the selection names the file with `path` and `hash`.
@@ -34,7 +39,7 @@ impl Selection {
         match self {
             Self::All => true,
             Self::Added => false,
-            Self::Imported(hashes) => hashes.contains(&hash),
+            Self::Imported { hashes, .. } => hashes.contains(&hash),
             Self::Paths(paths) => list_names(path, hash).iter().any(|name| paths.contains(name)),
         }
     }

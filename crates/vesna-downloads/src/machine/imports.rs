@@ -25,7 +25,7 @@ impl Downloads {
     }
 
     /// Returns the files that `selection` names and the user has not deleted. If that is none, the
-    /// import can only be meant to bring them back.
+    /// import can only be meant to bring them back, as one with `includes_deleted` is.
     pub(super) fn list_imported_indexes(&self, id: u64, selection: &Selection) -> Vec<usize> {
         let Some(collection) = self.get_collection(id) else { return Vec::new() };
         let is_deleted = |index: usize| match self.entries.get(collection.get_member_id(index)) {
@@ -35,7 +35,9 @@ impl Downloads {
             None => !collection.never_selected.contains(&index),
         };
         let mut indexes = collection.listing.list_named_files(selection);
-        if !indexes.iter().all(|&index| is_deleted(index)) {
+        if matches!(selection, Selection::Imported { includes_deleted: false, .. })
+            && !indexes.iter().all(|&index| is_deleted(index))
+        {
             indexes.retain(|&index| !is_deleted(index));
         }
         indexes

@@ -12,7 +12,10 @@ const LIST_NUMBER: usize = 100;
 
 /// Requests the import of the files 0 to 5, and runs none of its actions.
 fn request_import(harness: &mut Harness) -> u64 {
-    let selection = Some(Selection::Imported((0..6).map(create_hash).collect()));
+    let selection = Some(Selection::Imported {
+        hashes: (0..6).map(create_hash).collect(),
+        includes_deleted: false,
+    });
     let request = NewRequest { selection, ..create_request(LIST_NUMBER, "series") };
     harness.downloads.start_requests(harness.now, vec![request]).unwrap()[0]
 }

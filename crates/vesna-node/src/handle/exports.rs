@@ -89,6 +89,7 @@ impl Handle {
         &self,
         directory: PathBuf,
         output_directory: Option<PathBuf>,
+        includes_deleted: bool,
     ) -> Reply<Subscription<CopyUpdate<ImportSummary>>> {
         self.start_copy(move |handle, listener| {
             check_absolute_path(&directory, "directory")?;
@@ -99,7 +100,13 @@ impl Handle {
             let plan = plan.wait()?;
             let source = Arc::new(export.verify_files(plan.content.clone(), listener)?);
             let collection = Collection::parse(&plan.content).map_err(vesna_store::Error::from)?;
-            let id = handle.request_import(&plan, &collection, &source, output_directory)?;
+            let id = handle.request_import(
+                &plan,
+                &collection,
+                &source,
+                output_directory,
+                includes_deleted,
+            )?;
             let ImportPlan { resolution, members: listed_members, publisher, .. } = plan;
             let listed_count = listed_members.len();
             let members = handle.wait_for_selection(id, listed_members, &source, listener)?;
@@ -139,6 +146,7 @@ impl Handle {
         collection: &Collection,
         source: &Arc<ImportSource>,
         output_directory: Option<PathBuf>,
+        includes_deleted: bool,
     ) -> Result<u64, Error> {
         let hash = ContentHash::from_content(&plan.content);
         let (source, edition) = (source.clone(), plan.resolution.edition.clone());
@@ -152,7 +160,7 @@ impl Handle {
                 name: collection.title.replace('/', "-") + COLLECTION_SUFFIX,
                 ..Label::default()
             }),
-            selection: Some(Selection::Imported(hashes.collect())),
+            selection: Some(Selection::Imported { hashes: hashes.collect(), includes_deleted }),
             ..hash.into()
         };
         Ok(self.start_downloads(vec![request]).wait()?[0].id)

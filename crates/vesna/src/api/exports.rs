@@ -26,6 +26,8 @@ pub struct CollectionImportRequest {
     pub path: PathBuf,
     #[serde(default, with = "vesna_store::path_format::optional")]
     pub output: Option<PathBuf>,
+    #[serde(default)]
+    pub all: bool,
 }
 
 pub(super) fn build_router() -> AppRouter {
@@ -48,5 +50,5 @@ async fn import_collection(
 ) -> Result<Response, ApiError> {
     let path = resolve_path("path", &request.path)?;
     let output = request.output.map(|output| resolve_path("output", &output)).transpose()?;
-    Ok(stream_lines(app.node.import_collection(path, output).await?))
+    Ok(stream_lines(app.node.import_collection(path, output, request.all).await?))
 }

@@ -58,6 +58,9 @@ pub(super) enum CollectionCommand {
         /// The directory in which to save the collection's directory [default: the download directory]
         #[arg(long, short, value_name = "DIRECTORY")]
         output: Option<PathBuf>,
+        /// Also save the files that you have deleted before
+        #[arg(long)]
+        all: bool,
     },
     /// List your collections, with their links
     List,
@@ -96,8 +99,8 @@ pub(super) fn run_command(
         CollectionCommand::Export { link, directory } => {
             export::export_collection(client, link, &directory, format)
         }
-        CollectionCommand::Import { directory, output } => {
-            export::import_collection(client, &directory, output.as_deref(), format)
+        CollectionCommand::Import { directory, output, all } => {
+            export::import_collection(client, &directory, output.as_deref(), all, format)
         }
         CollectionCommand::List => {
             let CollectionList { collections } = client.get("collections")?;

@@ -289,6 +289,19 @@ fn deleted_episodes_stay_deleted_unless_the_stick_has_no_other() {
 }
 
 #[test]
+fn import_of_all_files_saves_a_deleted_episode_again() {
+    let (publisher, listener) = (TestNode::start(), TestNode::start());
+    let [.., edition] = ["1.mp3", "2.mp3", "3.mp3"].map(|name| publish_episode(&publisher, name));
+    let export = export_link(&publisher, &get_stable_link(&edition), "stick");
+    let directory = get_download_directory(&import_directory(&listener, &export));
+    let id = find_download(&listener, "1.mp3").unwrap()["id"].to_string();
+    listener.expect_success(&["download", "delete", &id]);
+    fs::remove_file(directory.join("2.mp3")).unwrap();
+    listener.expect_success(&["collection", "import", export.to_str().unwrap(), "--all"]);
+    assert_eq!(list_names(&directory), ["1.mp3", "2.mp3", "3.mp3"]);
+}
+
+#[test]
 fn partial_stick_neither_fetches_nor_declines_the_other_episodes() {
     let [listener, publisher, courier] = start_line();
     let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));

@@ -47,10 +47,11 @@ pub(super) fn import_collection(
     client: &Client,
     directory: &Path,
     output_directory: Option<&Path>,
+    all: bool,
     format: Format,
 ) -> Result<()> {
     let output = output_directory.map(make_absolute).transpose()?;
-    let request = CollectionImportRequest { path: make_absolute(directory)?, output };
+    let request = CollectionImportRequest { path: make_absolute(directory)?, output, all };
     let summary: ImportSummary = wait_for_copy(client, "collections/import", &request)?;
     let ImportSummary { download, stable_link, .. } = &summary;
     format.print_result(&summary, download.path.clone().unwrap_or_default().display())?;
@@ -67,7 +68,9 @@ pub(super) fn import_collection(
     });
     if summary.deleted_count > 0 {
         let files = format_files(summary.deleted_count);
-        print_notice(format_args!("Left out {files} that you have deleted before."));
+        print_notice(format_args!(
+            "Left out {files} that you have deleted before; `--all` saves those too."
+        ));
     }
     if summary.retracted_count > 0 {
         let files = format_files(summary.retracted_count);

@@ -19,7 +19,8 @@ export const DISK = {
   "disk.signed": "Signed by {name}. Only the network can show a later revocation.",
   "disk.unknownKey": "Signed by an unknown key. Compare the link with one that you trust.",
   "disk.retracted": "Files left out as retracted by a newer edition: {count}.",
-  "disk.deleted": "Files left out because you have deleted them before: {count}.",
+  "disk.deleted":
+    "Files left out because you have deleted them before: {count}. The command “vesna collection import” with “--all” saves them again.",
   "disk.conflict": "The collection needs your attention in Downloads.",
   "disk.verifying": "Checking the files on the disk…",
   "disk.copying": "Copying…",
