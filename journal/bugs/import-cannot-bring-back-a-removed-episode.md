@@ -1,11 +1,11 @@
-# An import cannot bring back a removed episode (open)
+# An import could not bring back a removed episode
 
-**Found by** an independent test of the fixes after 0.3.0.
+**Found by** an independent test of [the fix that keeps a listener's deletions](import-overrides-the-listeners-choices.md).
 
-**Symptom.** After an episode is removed by mistake, importing the stick again leaves it out, and names no remedy that works without a network.
+**Symptom.** A listener without a network removed one episode, and each further import of the stick left it out.
 
-**Cause.** The fix that keeps an import from bringing back deleted episodes overrides a deletion only if every file of the stick is deleted.
+**Cause.** An import overrode a deletion only if every file of the stick was deleted.
 
-**Fix.** None yet. The earlier fix stays, since a deleted recording that returns unnoticed is worse than one that has to be copied by hand.
+**Fix.** `collection import --all` saves the deleted files too, and the notice names it. The page has no control for that, and names the command.
 
-**Test.** `tests/known-issues/import_cannot_bring_back_a_removed_episode.py`, expected to fail.
+**Test.** `exports::import_of_all_files_saves_a_deleted_episode_again`.
