@@ -203,6 +203,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | What limits a fetch | [Bottlenecks and rooflines](measurements/fetch-bottlenecks.md); [under more load](measurements/limits-of-a-fetch.md); [a relay's core](measurements/relay-throughput.md) |
 | What limits a search | [Traffic against its targets](measurements/search-traffic.md); [bytes and seconds](measurements/search-limits.md); [a series at peak](measurements/series-at-peak.md) |
 | Versions on real processes | [The baseline](measurements/baseline.md); [version 1](measurements/version-1-figures.md); [version 2](measurements/version-2-at-peak.md) and [its figures](measurements/version-2-figures.md); [version 3](measurements/version-3-on-real-processes.md); [its later changes](measurements/speed-changes-on-real-processes.md); [0.3.0 against both releases](measurements/release-comparison.md) |
+| What the fixes of losses and leaks cost | [Sharing, previews, the database and a fetch](measurements/cost-of-the-fixes.md) |
 | Other networks | [Tor](measurements/peer-comparison.md) |
 
 ## Trials and reviews

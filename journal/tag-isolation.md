@@ -25,4 +25,4 @@ guard in front of a library: a caught panic, a limit on seeks, and a second pars
 
 ## Cost
 
-While a batch is read, up to four more processes run. A crafted file costs one hashing thread up to 12 s, once.
+While a batch is read, up to four more processes run. [Sharing and previews take longer](measurements/cost-of-the-fixes.md), by this and the other fixes together. A crafted file costs one hashing thread up to 12 s, once.

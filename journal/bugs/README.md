@@ -33,7 +33,6 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [A friend that missed the news of a proxy dials directly (partly fixed)](friend-that-missed-a-proxy-dials-directly.md) | `friend_that_was_offline_dials_directly_until_a_beacon` |
 | [A full disk refuses the lower quota that the status advises](full-mirror-disk-refuses-the-lower-quota-that-the-status-advises.md) | `full_mirror_disk_refuses_the_lower_quota_that_the_status_advises` |
 | [A hung disk keeps the wipe from the downloads on other disks](hung-download-stick-keeps-the-wipe-from-other-disks.md) | `hung_download_stick_keeps_the_wipe_from_other_disks` |
-| [An import cannot bring back a removed episode](import-cannot-bring-back-a-removed-episode.md) | `import_cannot_bring_back_a_removed_episode` |
 | [A list keeps the former name of a withdrawn file](list-keeps-a-former-name.md) | `collection_names_a_deleted_file_until_a_command` |
 | [A missing episode of one programme takes the link of another offline](missing-episode-holds-back-the-redirect.md) | `withdrawal_takes_a_link_offline_while_a_missing_episode_holds_the_redirect` |
 | [About 2% of new shards get no mirror by weight](new-shard-has-no-mirror.md) | `some_new_shards_have_no_mirror_before_repair` |
@@ -158,6 +157,7 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A timed rotation of 64 live keys blamed the disk](full-key-ring-blames-the-disk.md)
 - [A holder's name for a file took a share offline, or failed the download](holders-name-has-a-meaning.md)
 - [A stick that hangs during an import blocks every download and the page's wipe](hung-stick-blocks-downloads-and-the-wipe.md)
+- [An import could not bring back a removed episode](import-cannot-bring-back-a-removed-episode.md)
 - [An import brought back deleted episodes, and declined those that the stick lacked](import-overrides-the-listeners-choices.md)
 - [An import hung behind episodes that waited for the network](import-waits-behind-the-network.md)
 - [A scheduled episode is signed with another publisher's imported key](imported-key-signs-a-scheduled-episode.md)
