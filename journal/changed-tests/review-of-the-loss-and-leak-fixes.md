@@ -13,3 +13,5 @@ Five independent tests of those fixes also read each changed or deleted test of 
 | The sharing model | What `--auto` does with a file that is renamed and edited |
 | The restore's tests | An own backup with the publishing key, over a node that has not exported that key; and the page's message for a damaged backup |
 | `backup_of_another_identity_…` | It checks the wipe's list, but not the list of downloads or the stream. |
+
+Two later changes were read separately, and are as strict: `refused_collection_reports_the_files_that_it_has_accepted` and `restore_returns_to_no_abandoned_address_or_catalog`.
