@@ -26,20 +26,26 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [Withdrawing 40,000 files exceeds the memory bound](large-withdrawal-exceeds-memory-bound.md) | `large_withdrawal_exceeds_the_memory_bound` |
 | [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | `continued_searches_exceed_the_memory_bound_of_a_busy_relay` |
 | [A file that has moved to another share is left out](accept-withholds-a-file-that-moved-to-another-share.md) | `accept_withholds_a_file_that_moved_to_another_share` |
+| [`--auto` takes a renamed file or directory for new](auto-accepts-a-renamed-file.md) | `auto_accepts_an_excerpt_of_a_withdrawn_file` |
 | [A catalog omits the second name of a repeated episode](catalog-omits-the-rerun-of-an-episode.md) | `catalog_omits_the_rerun_of_an_episode` |
-| [A removal from a catalog waits for the maintainer's own files](catalog-removal-waits-for-own-files.md) | `removal_from_a_catalog_waits_for_a_missing_file`, `kept_withdrawn_file_holds_back_its_catalog` |
+| [A removal from a catalog waits for the maintainer's own files](catalog-removal-waits-for-own-files.md) | `kept_withdrawn_file_holds_back_its_catalog`, `removal_from_a_catalog_waits_for_a_missing_file` |
 | [An encrypted disk showed what its owner publishes (fixed but for totals)](encrypted-disk-shows-its-tables.md) | `encrypted_database_shows_its_downloads_and_long_rows` |
 | [A friend that missed the news of a proxy dials directly (partly fixed)](friend-that-missed-a-proxy-dials-directly.md) | `friend_that_was_offline_dials_directly_until_a_beacon` |
 | [A full disk refuses the lower quota that the status advises](full-mirror-disk-refuses-the-lower-quota-that-the-status-advises.md) | `full_mirror_disk_refuses_the_lower_quota_that_the_status_advises` |
 | [A hung disk keeps the wipe from the downloads on other disks](hung-download-stick-keeps-the-wipe-from-other-disks.md) | `hung_download_stick_keeps_the_wipe_from_other_disks` |
+| [A list keeps the former name of a withdrawn file](list-keeps-a-former-name.md) | `collection_names_a_deleted_file_until_a_command` |
 | [A missing episode of one programme takes the link of another offline](missing-episode-holds-back-the-redirect.md) | `withdrawal_takes_a_link_offline_while_a_missing_episode_holds_the_redirect` |
 | [About 2% of new shards get no mirror by weight](new-shard-has-no-mirror.md) | `some_new_shards_have_no_mirror_before_repair` |
 | [After a pause and a resume, a long series completes no episode](pause-stops-a-series-from-completing.md) | `pause_and_resume_stops_a_series_from_completing` |
 | [A pinned file at a former custodian is reported as lost](pinned-file-at-a-former-custodian-is-reported-as-lost.md) | `pinned_file_at_a_former_custodian_is_reported_as_lost` |
-| [A restored node does not know its user's later decisions](restore-lacks-later-decisions.md) | None |
+| [A restored node does not know its user's later decisions](restore-lacks-later-decisions.md) | See the file |
 | [A restored custodian resumes a deposit that it had deleted](restore-resumes-a-deleted-deposit.md) | `restore_resumes_a_deposit_that_the_custodian_deleted` |
 | [A restore lists the files of a removal that reached no mirror](restore-undoes-a-removal-that-reached-no-mirror.md) | `restore_undoes_a_removal_that_reached_no_mirror` |
+| [`publish --at` refuses a full date without a confirmed clock](time-needs-an-online-friend.md) | `slow_clock_of_a_sole_friend_delays_an_episode` |
 | [The wipe misses a trashed download after Delete](wipe-misses-a-trashed-download-after-delete.md) | `wipe_misses_a_trashed_download_after_delete` |
+| [A custodian served a hidden file again after a failed write or with an older database](custodian-forgets-a-hiding.md) | See the file |
+| [Download ahead deletes an episode that another player has opened](download-ahead-deletes-an-episode-of-another-player.md) | `episode_that_was_read_without_an_access_time_is_deleted` |
+| [The wipe leaves downloads in the trash](wipe-leaves-downloads-in-the-trash.md) | See the file |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
@@ -104,7 +110,6 @@ What remains of these is among the known issues too. The [threat model](../../do
 ## Fixed since 0.3.0
 
 - [The armv7 program completed no download above 2 MB](armv7-program-never-completes-a-download.md)
-- [`--auto` takes a renamed file or directory for new](auto-accepts-a-renamed-file.md)
 - [A batch of stable links starts a thread for each](batch-of-stable-links-starts-a-thread-for-each.md)
 - [The browser's profile kept paths and names after a wipe](browser-profile-keeps-names.md)
 - [`catalog add` listed a file that was withdrawn while it ran](catalog-add-lists-a-file-that-was-withdrawn-meanwhile.md)
@@ -123,7 +128,6 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A popular stable link opened a random old edition](custodian-announces-old-editions.md)
 - [A pinned file was lost silently after a change of custodian](custodian-change-loses-pinned-file.md)
 - [A wrong clock at the custodian released a batch early](custodian-clock-releases-a-batch.md)
-- [A custodian served a hidden file again after a failed write or with an older database](custodian-forgets-a-hiding.md)
 - [A damaged replaceable file prevented a passphrase](damaged-device-file-prevents-a-passphrase.md)
 - [A damaged document stopped the node](damaged-document-stops-the-node.md)
 - [One damaged row lost the whole state database](damaged-row-loses-the-database.md)
@@ -133,7 +137,6 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A custodian goes on serving a deleted share](deleted-share-stays-at-the-custodian.md)
 - [The page said that the custodian had everything, and did not warn of an undelivered cancellation](deposit-card-is-stale.md)
 - [A custodian served nothing after its full disk was freed](deposit-stays-off-after-full-disk.md)
-- [Download ahead deletes an episode that another player has opened](download-ahead-deletes-an-episode-of-another-player.md)
 - [A download is saved below an absent disk that has no recorded download](download-is-saved-below-an-absent-disk-without-records.md)
 - [Downloads do not play after their disk returns](downloads-are-unplayable-after-their-disk-returns.md)
 - [After a restore to another path, an edit left the old version served](edit-after-a-restore-to-another-path.md)
@@ -167,7 +170,6 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A large backup was saved and could not be restored](large-backup-cannot-be-restored.md)
 - [Deleting a programme's only episode leaves its name, and a retry fetches all](last-episode-leaves-its-name.md)
 - [A later original at a download's path is deleted without a question](later-original-at-a-downloads-path-is-deleted.md)
-- [A list keeps the former name of a withdrawn file](list-keeps-a-former-name.md)
 - [`listen` says that a collection has no download](listen-misnames-an-opened-collection.md)
 - [`listen --url` logged in as a page](listen-url-is-a-login.md)
 - [A lock left a command's stream open](lock-leaves-a-stream-open.md)
@@ -221,7 +223,6 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [The manual's example kept a stable link offline for a year, without a date](schedule-hides-date-of-link.md)
 - [A second `publish` of one recording cancels the first](second-publish-cancels-the-first.md)
 - [Four previews that nobody reads block the page's wipe](stalled-previews-block-the-wipe.md)
-- [`publish --at` refuses a full date without a confirmed clock](time-needs-an-online-friend.md)
 - [A typed time was given the first of its readings](typed-time-has-two-readings.md)
 - [The preview published a file whose box was empty](unchecked-file-is-published.md)
 - [A name under an unknown key was offered without a flag](unknown-tag-passes-as-clean.md)
@@ -232,7 +233,6 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A waiting download is saved below the empty mount point of a new download directory](waiting-download-is-saved-below-an-empty-mount-point.md)
 - [A download that waited for space hid its collection from lookups](waiting-download-takes-every-hit.md)
 - [Waiting searches in six tabs delayed the page's wipe](waiting-searches-block-the-pages-wipe.md)
-- [The wipe leaves downloads in the trash](wipe-leaves-downloads-in-the-trash.md)
 - [The wipe stops at a read-only disk](wipe-stops-at-a-read-only-disk.md)
 - [The wipe waits a minute for a database transaction](wipe-waits-for-a-database-transaction.md)
 - [A withdrawal counted as arrived before its new edition, which a full disk refused](withdrawal-arrives-without-its-edition.md)

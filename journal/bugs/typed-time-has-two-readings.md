@@ -14,5 +14,5 @@ An independent test of the fix found one more: the library that reads timestamps
 
 **Cost.** Those forms get an error with examples.
 
-**Test.** `time_in_any_notation_is_read_as_it_was_meant_or_refused` writes 3,000 moments in about 60 notations each, whether or not the grammar has them, and accepts only the right time or an error.
+**Test.** `time_in_any_notation_is_read_as_it_was_meant_or_refused` writes 3,000 moments in dozens of notations each, whether or not the grammar has them, and accepts only the right time or an error.
 `duration_in_any_notation_is_read_as_it_was_meant_or_refused` does the same for durations.
