@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::DecodeError;
+use crate::wire::Kind;
+use crate::{DecodeError, Lane};
 
 /// Totals since the node started, and current levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +18,9 @@ pub struct Stats {
     pub own_locator_count: u64,
     /// The bytes of cells that passed through this node.
     pub relayed_bytes: u64,
+    /// What this node has sent, its own messages and others'.
+    #[serde(flatten)]
+    pub sent: SentBytes,
     /// The cells that transmit queues have dropped.
     pub dropped_cell_count: u64,
     /// The input that the endpoint has discarded, by reason.
@@ -28,6 +32,38 @@ pub struct Stats {
     pub upload_count: usize,
     /// The circuits on which this node is the downloader.
     pub download_circuit_count: usize,
+}
+
+/// The bytes of the messages that a node has handed to its links, by kind, without deposits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentBytes {
+    /// Cells with a chunk.
+    pub sent_data_bytes: u64,
+    /// A downloader's cells before its source has replied.
+    pub sent_open_bytes: u64,
+    /// A downloader's other cells: requests, keepalives and closes.
+    pub sent_request_bytes: u64,
+    /// A source's cells without a chunk: keepalives, tickets and closes.
+    pub sent_status_bytes: u64,
+    /// Relays' errors.
+    pub sent_error_bytes: u64,
+    /// The flood, hits and lists.
+    pub sent_search_bytes: u64,
+}
+
+impl SentBytes {
+    pub(crate) fn record_message(&mut self, lane: Lane, message: &[u8]) {
+        let bytes = match Kind::read(message) {
+            _ if lane == Lane::Search => &mut self.sent_search_bytes,
+            Some(Kind::Data) => &mut self.sent_data_bytes,
+            Some(Kind::Open) => &mut self.sent_open_bytes,
+            Some(Kind::Request) => &mut self.sent_request_bytes,
+            Some(Kind::Status) => &mut self.sent_status_bytes,
+            Some(_) => &mut self.sent_search_bytes,
+            None => &mut self.sent_error_bytes,
+        };
+        *bytes += message.len() as u64;
+    }
 }
 
 /// The cells and errors that this node discarded as an end of a circuit.

@@ -1,5 +1,6 @@
 //! The records of a history. `t_s` is on the scenario's clock, and `op` is an operation's `id`.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ pub enum HistoryEvent {
     Crashed { node: NodeId, t_s: f64 },
     /// At the end, a download directory holds a file whose content its node did not fetch.
     StrayFile { node: NodeId, t_s: f64, name: String },
+    /// The diagnostic counters of the scenario's `sampled_node`.
+    Counters { node: NodeId, t_s: f64, counters: BTreeMap<String, u64> },
     /// Recorded once for each node, at the end.
     NodeStats(NodeStats),
 }
@@ -52,6 +55,7 @@ impl HistoryEvent {
             Self::Fault { .. }
             | Self::Crashed { .. }
             | Self::StrayFile { .. }
+            | Self::Counters { .. }
             | Self::NodeStats(_) => None,
         }
     }
@@ -70,6 +74,7 @@ impl HistoryEvent {
             | Self::Fault { t_s, .. }
             | Self::Crashed { t_s, .. }
             | Self::StrayFile { t_s, .. }
+            | Self::Counters { t_s, .. }
             | Self::NodeStats(NodeStats { t_s, .. }) => *t_s,
         }
     }
@@ -88,6 +93,7 @@ impl HistoryEvent {
             | Self::Fault { t_s, .. }
             | Self::Crashed { t_s, .. }
             | Self::StrayFile { t_s, .. }
+            | Self::Counters { t_s, .. }
             | Self::NodeStats(NodeStats { t_s, .. }) => t_s,
         }
     }

@@ -128,9 +128,10 @@ impl<'a> Driver<'a> {
         }
         // A resumed shard has no samples of the time before its outage.
         let lines = if self.shard.is_resumed { &mut [] } else { lines };
-        let ((), (), report, query_counts) = tokio::join!(
+        let ((), (), (), report, query_counts) = tokio::join!(
             self.perform_steps(first_s, &mut operations),
             record_line_loads(lines, &self.recorder),
+            self.sample_counters(),
             self.monitor_machine(),
             self.count_queries()
         );
@@ -297,6 +298,21 @@ impl<'a> Driver<'a> {
             counts.push(samples.map(|(node, count)| sampler.add_sample(node, count)).sum());
         }
         counts
+    }
+
+    /// Records the counters of the scenario's `sampled_node`, if it runs on this machine.
+    async fn sample_counters(&self) {
+        let header = &self.scenario.header;
+        let Some(node) = header.sampled_node.filter(|node| self.nodes.contains_key(node)) else {
+            return;
+        };
+        for at_s in [header.measure_from_s, header.duration_s] {
+            sleep_until(self.recorder.to_instant(at_s)).await;
+            let statuses = self.fetch_statuses([node].into_iter()).await;
+            for Status { counters, .. } in statuses.into_values().flatten() {
+                self.recorder.record_event(|t_s| HistoryEvent::Counters { node, t_s, counters });
+            }
+        }
     }
 
     /// Returns the time of the last record before the run was resumed, or 0 if none has a time.
