@@ -16,8 +16,9 @@ open_fixture() {
     ln -sfn "$fixture_root/${1#*/}" upgraded
     extract_fixture
     [[ ! -e upgraded/data/passphrase.vesna ]] || export VESNA_PASSPHRASE_FILE=$fixture_root/passphrase.txt
-    expected_state=$(describe_upgraded_node)
-    [[ $expected_state == *hash* || $expected_state == *deposits/* ]] || fail "$1 has no files"
+    # A subshell that fails would leave its node running, with the lock.
+    describe_upgraded_node >expected_state
+    grep -qE 'hash|deposits/' expected_state || fail "$1 has no files"
 }
 
 close_fixture() {
@@ -52,7 +53,7 @@ describe_upgraded_node() {
 
 expect_same_state() {
     describe_upgraded_node >actual_state
-    diff <(echo "$expected_state") actual_state >&2 || fail "the state differs after $1"
+    diff expected_state actual_state >&2 || fail "the state differs after $1"
 }
 
 # Usage: import_until SYSTEM_CALL NUMBER. Fails if the import ends before that call.
