@@ -184,3 +184,30 @@ test_share_is_not_deleted_by_another_disk_or_a_move_to_an_absent_one() {
     kill_node swapped
     umount swapped-mount swapped-disk
 }
+
+# Usage: start_writer PATH MOUNT_ARGUMENT... Keeps PATH open for writing, in its own mount namespace.
+start_writer() {
+    # shellcheck disable=SC2016
+    unshare --mount sh -c 'mount "$@" && exec 3>>"$0" && touch opened && exec sleep infinity' "$@" &
+    # shellcheck disable=SC2034 # `run` kills these.
+    pids["writer"]=$!
+    wait_until test -e opened
+}
+
+test_writer_of_the_same_path_in_a_container_delays_no_file() {
+    mkdir radio && echo finished >radio/a.ogg
+    start_writer radio/a.ogg -t tmpfs tmpfs radio
+    run_quietly source share add radio || true
+    has_file_count source 2 || fail "the finished file is not offered: $(<output)"
+}
+
+test_file_that_a_container_writes_under_another_path_is_not_offered() {
+    mkdir radio volume && echo partial >radio/a.ogg
+    start_writer volume/a.ogg --bind radio volume
+    run_quietly source share add radio || true
+    has_file_count source 1 || fail "the partial file is offered"
+    has_share_field source '"being_written":1' || fail "the partial file is not reported"
+    kill_node writer
+    run_quietly source share add radio
+    has_file_count source 2 || fail "the finished file is not offered"
+}

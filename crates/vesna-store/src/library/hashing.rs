@@ -1,7 +1,6 @@
 //! Reads files in parallel, and adds their hashes and tags to the scan's cache.
 
-use std::collections::HashSet;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
@@ -21,7 +20,7 @@ use super::reader::OpenFile;
 use super::state::AcceptedFile;
 use super::status::Observation;
 use super::tags::{AudioSearch, Disclosure, TagReader};
-use super::writers::{compute_settling_time, list_paths_open_for_writing};
+use super::writers::{WriteDescriptors, compute_settling_time};
 use super::{Library, OmissionReason};
 use crate::IndexProgress;
 use crate::cipher::generate_bytes;
@@ -128,11 +127,11 @@ impl Library {
         progress.update(|progress| progress.total_bytes += total_bytes);
         let work = total_bytes + paths.len() as u64 * BYTES_PER_FILE;
         let thread_count = paths.len().min(work.div_ceil(BYTES_PER_THREAD) as usize);
-        let open_paths = list_paths_open_for_writing();
+        let writers = WriteDescriptors::list_all();
         let _trees = self.cache.retain_trees();
         let paths = Mutex::new(paths.into_iter());
         run_workers("hash", thread_count, || {
-            self.run_worker(std::iter::from_fn(|| paths.lock().next()), &open_paths, progress);
+            self.run_worker(std::iter::from_fn(|| paths.lock().next()), &writers, progress);
         });
     }
 
@@ -141,7 +140,7 @@ impl Library {
     pub(super) fn read_named_file(&self, path: &Path) -> io::Result<ScannedFile> {
         let stat = FileStat::read(path).ok_or(io::ErrorKind::NotFound)?;
         thread::sleep(compute_settling_time(stat));
-        if list_paths_open_for_writing().contains(path.as_os_str()) {
+        if WriteDescriptors::list_all().contains_file(path) {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         let path = path.as_os_str().into();
@@ -170,7 +169,7 @@ impl Library {
     fn run_worker(
         &self,
         paths: impl Iterator<Item = Arc<OsStr>>,
-        open_paths: &HashSet<OsString>,
+        writers: &WriteDescriptors,
         progress: &Progress<'_>,
     ) {
         let mut buffer = Vec::new();
@@ -179,7 +178,7 @@ impl Library {
         let mut committed_at = Instant::now();
         for path in paths.take_while(|_| !self.schedule.is_stopping()) {
             let Some(job) = self.create_job(&path) else { continue };
-            let result = if job.previous.is_none() && open_paths.contains(&*path) {
+            let result = if job.previous.is_none() && writers.contains_file(job.path()) {
                 Err(io::ErrorKind::ResourceBusy.into())
             } else {
                 self.run_job(&job, &mut buffer, &mut tag_reader, progress)
