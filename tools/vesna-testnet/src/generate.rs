@@ -64,7 +64,16 @@ enum Preset {
     BenchNews,
     /// Benchmark: 250 nodes, with mobile lines cut and other uplinks at a quarter for 90 s
     BenchShutdown,
+    /// Benchmark: bench-slow-lines for 600 s, with the fetches of the first half measured
+    BenchSlowLinesLong,
+    /// Benchmark: bench-evening for 600 s, with the fetches of the first half measured
+    BenchEveningLong,
+    /// Benchmark: bench-copies for 600 s, with the fetches of the first half measured
+    BenchCopiesLong,
 }
+
+/// Long enough for a backlog to build up at a holder whose requests exceed its uplink.
+const LONG_DURATION_S: u32 = 600;
 
 /// What a preset uses unless an option replaces it.
 struct Defaults {
@@ -75,7 +84,20 @@ struct Defaults {
 }
 
 impl Preset {
+    /// Returns the preset that this one extends to [`LONG_DURATION_S`], if any.
+    fn get_short_preset(self) -> Option<Self> {
+        match self {
+            Self::BenchSlowLinesLong => Some(Self::BenchSlowLines),
+            Self::BenchEveningLong => Some(Self::BenchEvening),
+            Self::BenchCopiesLong => Some(Self::BenchCopies),
+            _ => None,
+        }
+    }
+
     fn get_defaults(self) -> Defaults {
+        if let Some(short_preset) = self.get_short_preset() {
+            return Defaults { duration_s: LONG_DURATION_S, ..short_preset.get_defaults() };
+        }
         let (node_count, duration_s) = match self {
             Self::BenchSlowLines => (600, 130),
             Self::BenchEvening => (1600, 110),
@@ -94,9 +116,9 @@ impl Preset {
     /// These rates define the load, so they do not follow the node's.
     fn get_assumed_rate_mbit(self) -> Option<f64> {
         match self {
-            Self::BenchSlowLines => Some(0.9),
-            Self::BenchEvening => Some(4.0),
-            Self::BenchCopies => Some(9.6),
+            Self::BenchSlowLines | Self::BenchSlowLinesLong => Some(0.9),
+            Self::BenchEvening | Self::BenchEveningLong => Some(4.0),
+            Self::BenchCopies | Self::BenchCopiesLong => Some(9.6),
             Self::BenchNews | Self::BenchShutdown => Some(8.0),
             _ => None,
         }
@@ -226,8 +248,11 @@ impl GenerateArgs {
         let defaults = self.preset.get_defaults();
         let node_count = self.nodes.unwrap_or(defaults.node_count);
         let priority_share = self.priority_share.unwrap_or(defaults.priority_share);
-        let is_evening =
-            self.evening || matches!(self.preset, Preset::Evening | Preset::BenchEvening);
+        let is_evening = self.evening
+            || matches!(
+                self.preset,
+                Preset::Evening | Preset::BenchEvening | Preset::BenchEveningLong
+            );
         let mut peak = Peak {
             seed: self.seed,
             node_count,
@@ -261,7 +286,8 @@ impl GenerateArgs {
         let mut incident = None;
         match self.preset {
             Preset::Peak | Preset::Evening | Preset::BenchEvening | Preset::BenchCopies => {}
-            Preset::BenchSlowLines => peak.line_mix = LineMix::Slow,
+            Preset::BenchEveningLong | Preset::BenchCopiesLong => {}
+            Preset::BenchSlowLines | Preset::BenchSlowLinesLong => peak.line_mix = LineMix::Slow,
             Preset::BenchNews => incident = Some(Incident::BreakingNews),
             Preset::BenchShutdown => incident = Some(Incident::MobileShutdown),
             Preset::SlowLines => {
@@ -296,6 +322,12 @@ impl GenerateArgs {
             }
             None => peak.generate(),
         };
+        if self.preset.get_short_preset().is_some() {
+            // A fetch that is cut off counts at its rate so far, which omits a growing backlog.
+            let header = &mut scenario.header;
+            header.measure_fetches_until_s =
+                Some((header.duration_s / 2.0).max(header.measure_from_s));
+        }
         if let Some(preset) = self.preset.to_possible_value() {
             let suffix = if self.evening { "-evening" } else { "" };
             scenario.header.name =
