@@ -83,6 +83,7 @@ def kill_descendants() -> None:
 
 def run_command(timeout_s: int, command: list[str]) -> int:
     deadline = time.monotonic() + timeout_s
+    os.environ.pop("PYTHONCOERCECLOCALE", None)
     process = subprocess.Popen(command)
     while (status := reap_children().get(process.pid)) is None:
         if time.monotonic() >= deadline:
