@@ -1,4 +1,4 @@
-# A policed line moved to TCP that kept failing (partly fixed)
+# A policed line moved to TCP that kept failing
 
 **Found by** an independent test of the [fix for throttled UDP](throttled-udp-reports-not-found.md), which extended it to receivers behind a NAT.
 
@@ -6,7 +6,7 @@
 
 **Cause.** TCP does worse than UDP behind such a policer, and nothing moved the link back.
 
-**Fix.** The move is reverted if TCP times out within a minute, or delivers less under heavy loss than UDP did. The sender reports the latter
+**First fix.** The move is reverted if TCP times out within a minute, or delivers less under heavy loss than UDP did. The sender reports the latter
 with `UdpThrottled(false)` on TCP, which earlier releases ignore. Throttling is then ignored for 2 minutes, doubling up to 2 hours.
 
 | kbit/s | Share of the line in seconds 30 to 90, before | After |
@@ -20,8 +20,9 @@ with `UdpThrottled(false)` on TCP, which earlier releases ignore. Throttling is 
 **Regression.** That test also found that a later outage of 15 s reverted the move, since its length counted as the connection's age. Only a
 TCP connection's own timeout counts now (`late_outage_does_not_revert_a_move_to_tcp`).
 
-**What stays open.** Only a trial shows whether TCP is policed too, and it replaces the UDP connection. Each trial takes 10 to 50 s and mostly ends
-with a short outage. Without any trial, these lines deliver 72 to 91%.
+**What that left.** Only a trial shows whether TCP is policed too, and it replaced the UDP connection. Each took 10 to 50 s and mostly ended with a short outage.
 
-**Tests.** `move_to_failing_tcp_is_reverted_and_tried_again_later`, `move_is_reverted_only_if_policed_tcp_delivers_less_than_udp` and
-`known_issue_trial_of_tcp_interrupts_a_policed_link`.
+**Second fix.** TCP is measured beside UDP for at most 3 s, and replaces it only if it is clearly faster. [Throttled lines](../throttled-lines.md) has the design, its figures and its cost.
+
+**Tests.** `move_to_failing_tcp_is_reverted_and_tried_again_later`, `move_is_reverted_only_if_policed_tcp_delivers_less_than_udp`,
+`trial_of_tcp_does_not_interrupt_a_policed_link` and `link_moves_to_tcp_that_is_three_times_as_fast`.

@@ -33,6 +33,13 @@ pub enum Event {
         /// Its rate, in bits of IP packets per second.
         bits_per_s: u64,
     },
+    /// A link's smoothed round trip has changed by more than 100 ms. It starts at zero.
+    RoundTrip {
+        /// The link.
+        link: LinkId,
+        /// The round trip, with the queues on the way and the friend's delay of acknowledgments.
+        duration: Duration,
+    },
     /// A friend's packets have arrived faster than before on this connection.
     ReceiveRate {
         /// The link.
@@ -72,6 +79,7 @@ impl Event {
             | Self::Message { link, .. }
             | Self::LinkRate { link, .. }
             | Self::ReceiveRate { link, .. }
+            | Self::RoundTrip { link, .. }
             | Self::ResolveHost { link, .. } => Some(*link),
             Self::FriendChanged { friend, .. } | Self::FriendDialed(friend) => {
                 Some(friend.get_link())

@@ -31,8 +31,17 @@ pub(super) const MAX_LIMITED_DURATION: f64 = 0.1;
 /// was too low, and a new one is quicker than more growth.
 pub(crate) const REMEASURE_GROWTH: f64 = 1.12;
 
-/// The receiver reports an incomplete probe after this much silence.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(80);
+/// The receiver reports an incomplete probe after a silence of this many times the mean gap, within
+/// these bounds. The upper one is for a first packet, and exceeds the gap of a line of 32 kbit/s.
+const REPORT_GAP_COUNT: u32 = 2;
+const REPORT_TIMEOUTS: [Duration; 2] = [Duration::from_millis(80), Duration::from_millis(400)];
+
+/// A probe that has been arriving for this long is reported at once, since more would add no accuracy.
+const MAX_ARRIVAL_DURATION: Duration = Duration::from_millis(250);
+
+/// A result needs four packets, or two with this many seconds between them, which jitter does not
+/// explain. The buffer of such a line may hold no more.
+const MIN_SLOW_GAP: f64 = 0.04;
 
 /// What each packet of a probe carries.
 #[derive(Clone, Copy)]
@@ -120,12 +129,13 @@ impl ProbeSender {
         let (probe, stamp, packet_len) =
             self.pending.take_if(|(probe, ..)| probe.probe_index == report.probe_index)?;
         let received_count = f64::from(report.packet_count.min(probe.packet_count));
-        if received_count < 4.0 {
+        let gap = f64::from(report.gap_nanos) * 1e-9;
+        if received_count < if gap < MIN_SLOW_GAP { 4.0 } else { 2.0 } {
             return None;
         }
         // Another queue on the path can compress the probe, but cannot make it arrive earlier.
         let transit = delays.subtract_base(report.last_stamp.wrapping_sub(stamp))?.as_secs_f64();
-        let spread = f64::from(report.gap_nanos) * 1e-9 * received_count;
+        let spread = gap * received_count;
         let duration = spread.max(transit / 1.3).max(0.001);
         let received_len = received_count * packet_len as f64;
         let rate = received_len / duration;
@@ -171,10 +181,14 @@ impl ProbeReceiver {
     }
 
     pub(crate) fn get_report_time(&self) -> Option<Instant> {
-        let is_complete = self.arrival_times.len() >= self.current?.packet_count.into();
-        Some(
-            *self.arrival_times.last()? + if is_complete { Duration::ZERO } else { REPORT_TIMEOUT },
-        )
+        let (times, [min_timeout, max_timeout]) = (&self.arrival_times, REPORT_TIMEOUTS);
+        let last_time = *times.last()?;
+        let span = last_time.saturating_duration_since(times[0]);
+        if times.len() >= self.current?.packet_count.into() || span >= MAX_ARRIVAL_DURATION {
+            return Some(last_time);
+        }
+        let timeout = (span * REPORT_GAP_COUNT).checked_div(times.len() as u32 - 1);
+        Some(last_time + timeout.unwrap_or(max_timeout).clamp(min_timeout, max_timeout))
     }
 
     pub(crate) fn poll_report(&mut self, now: Instant, delays: &DelayMeter) -> Option<ProbeReport> {

@@ -26,6 +26,10 @@ const MAX_PROBE_COUNT: u8 = 6;
 const WINDOW_SLACK: f64 = 0.25;
 const MIN_WINDOW: usize = 32 << 10;
 
+/// Until a probe has measured the link, its window is this and the acknowledged bytes, as in slow start.
+/// The initial rates are 25 times those of a line of 64 kbit/s, which would repair that loss for a minute.
+const INITIAL_WINDOW: usize = 8 << 10;
+
 /// Half of the socket buffer that a friend requests, so an overloaded friend drops nothing.
 const MAX_WINDOW: usize = 2 << 20;
 
@@ -47,6 +51,8 @@ pub(crate) struct Path {
     friend_limit: f64,
     min_round_trip: Duration,
     in_flight_bytes: usize,
+    /// See [`INITIAL_WINDOW`].
+    unmeasured_window: usize,
     probe_sender: ProbeSender,
     /// The probes that this link may still send to complete a measurement.
     remaining_probe_count: u8,
@@ -73,6 +79,7 @@ impl Path {
             friend_limit: f64::INFINITY,
             min_round_trip: Duration::ZERO,
             in_flight_bytes: 0,
+            unmeasured_window: INITIAL_WINDOW,
             probe_sender: ProbeSender::default(),
             remaining_probe_count: MAX_PROBE_COUNT,
             measured_capacity: None,
@@ -87,6 +94,16 @@ impl Path {
     /// Returns the rate that this link could carry by itself if neither owner had set a limit.
     pub(crate) fn get_line_rate(&self, uplink: &Uplink) -> f64 {
         self.controller.get_capacity().min(uplink.controller.get_capacity())
+    }
+
+    /// Returns the estimates of this link and of the uplink, without either owner's limit.
+    pub(crate) fn get_estimates(&self, uplink: &Uplink) -> [f64; 2] {
+        [self.controller.get_capacity(), uplink.controller.get_capacity()]
+    }
+
+    /// Returns the lower of the two owners' limits.
+    pub(crate) fn get_limit(&self, uplink: &Uplink) -> f64 {
+        self.friend_limit.min(uplink.limit)
     }
 
     pub(crate) fn set_friend_limit(&mut self, bytes_per_s: u32) {
@@ -121,13 +138,15 @@ impl Path {
 
     /// Returns the bytes of bulk that may leave now.
     pub(crate) fn get_bulk_budget(&self) -> usize {
-        self.pacer.get_bulk_budget().min(self.get_window().saturating_sub(self.in_flight_bytes))
+        let window = self.get_bulk_window();
+        self.pacer.get_bulk_budget().min(window.saturating_sub(self.in_flight_bytes))
     }
 
     /// Returns when the pacer will have drained, if the pacer and not the window holds bulk back.
     pub(crate) fn get_resume_time(&self, has_waiting_bulk: bool) -> Option<Instant> {
         let is_paced = self.pacer.get_bulk_budget() == 0 || has_waiting_bulk;
-        (is_paced && self.in_flight_bytes < self.get_window()).then(|| self.pacer.get_drain_time())
+        (is_paced && self.in_flight_bytes < self.get_bulk_window())
+            .then(|| self.pacer.get_drain_time())
     }
 
     pub(crate) fn charge_search(&mut self, len: usize) {
@@ -146,6 +165,8 @@ impl Path {
             controller.usage.acked += feedback.acked_bytes as f64;
             controller.usage.lost += feedback.lost_bytes as f64;
         }
+        self.unmeasured_window =
+            self.unmeasured_window.saturating_add(feedback.acked_bytes as usize);
         self.in_flight_bytes = match feedback.acked_bytes {
             0 => self.in_flight_bytes.saturating_sub(feedback.lost_bytes as usize),
             _ => feedback.in_flight_bytes as usize,
@@ -220,12 +241,8 @@ impl Path {
         self.remaining_probe_count -= 1;
         uplink.record_probe(now);
         let expected_rate = self.get_capacity().min(uplink.get_capacity());
-        self.probe_sender.start(
-            stamp,
-            packet_len,
-            expected_rate,
-            self.friend_limit.min(uplink.limit),
-        )
+        let limit = self.get_limit(uplink);
+        self.probe_sender.start(stamp, packet_len, expected_rate, limit)
     }
 
     /// See [`ProbeSender::discard_dropped_probe`].
@@ -267,6 +284,10 @@ impl Path {
             self.measured_capacity = Some(rate);
             self.remaining_probe_count = 0;
         }
+    }
+
+    fn get_bulk_window(&self) -> usize {
+        self.get_window().min(if self.is_measured() { MAX_WINDOW } else { self.unmeasured_window })
     }
 
     fn get_window(&self) -> usize {

@@ -15,8 +15,8 @@ use super::pacer::FAST_RATE;
 /// The time between two decisions.
 pub(crate) const EPOCH: Duration = Duration::from_millis(100);
 
-/// Estimates stay between 64 kbit/s and 40 Gbit/s.
-const MIN_RATE: f64 = 8e3;
+/// Estimates stay between 24 kbit/s and 40 Gbit/s.
+const MIN_RATE: f64 = 3e3;
 const MAX_RATE: f64 = 5e9;
 
 /// The delay that counts as a queue on a fast path without jitter. With one burst on top, it must

@@ -2,7 +2,8 @@
 //!
 //! Both friends dial, which opens their NATs, so several handshakes may complete. The inviter sends
 //! [`Hello`] on the first one and drops the others; the acceptor answers on that session. A link is
-//! up once the friend's `Hello` has arrived, and that replaces any older connection.
+//! up once the friend's `Hello` has arrived, and that replaces any older connection. An end
+//! whose UDP is throttled sends its `Hello` on TCP only after a [trial](super::trial).
 //!
 //! Each `Hello` has its sender's range of wire versions, and the highest common one is used.
 //!
@@ -18,6 +19,7 @@ use super::Peer;
 use super::download_share::DownloadShare;
 use super::handshake::Handshake;
 use super::schedule::DIAL_TIMEOUT;
+use super::trial::{TcpTrial, TrialState};
 use crate::event::{Event, OfflineReason, Transport};
 use crate::friend::address::Address;
 use crate::friend::identity::Secret;
@@ -96,8 +98,11 @@ impl Peer {
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        for Handshake { session, is_dialer, .. } in &mut self.handshakes {
-            let class = Class::Handshake { is_dialer: *is_dialer };
+        for Handshake { session, is_dialer, trial, .. } in &mut self.handshakes {
+            let class = match trial {
+                Some(_) => Class::Trial,
+                None => Class::Handshake { is_dialer: *is_dialer },
+            };
             session.write_stream(SIGNAL_STREAM);
             session.send_packets(now, usize::MAX, class, socket, context);
         }
@@ -182,14 +187,18 @@ impl Peer {
                     return self.connect(now, handshake, hello, version, context);
                 }
                 Ok(None) if self.friend.is_inviter && handshake.is_verified && !was_verified => {
-                    self.send_hello(now, &mut handshake.session, context);
                     self.handshakes = vec![handshake];
                     return;
                 }
                 Ok(None) => self.handshakes.push(handshake),
                 Err(reason) => {
+                    if handshake.trial.is_some() {
+                        self.schedule.postpone_move_to_tcp(now);
+                    }
                     let group = handshake.session.carrier.as_tcp();
+                    // Beside a connection, the end of a handshake may be that of a trial.
                     if reason == OfflineReason::NoReply
+                        && self.connection.is_none()
                         && group.is_some_and(|group| group.is_established())
                     {
                         self.freezes.record_freeze(now);
@@ -334,9 +343,20 @@ impl Peer {
                 return Err(OfflineReason::WrongIdentity);
             }
             handshake.is_verified = true;
-            if self.friend.is_inviter {
-                return Ok(None);
+        }
+        if self.friend.is_inviter && !handshake.is_hello_sent {
+            if self.advance_trial(now, handshake, context)? {
+                self.send_hello(now, &mut handshake.session, context);
+                (handshake.is_hello_sent, handshake.trial) = (true, None);
             }
+            return Ok(None);
+        }
+        // The inviter's `Hello` tells the acceptor which of its handshakes is worth a trial.
+        if !self.friend.is_inviter
+            && !handshake.session.signals.is_empty()
+            && !self.advance_trial(now, handshake, context)?
+        {
+            return Ok(None);
         }
         match handshake.session.signals.pop_front() {
             Some(Signal::Hello(hello)) => {
@@ -344,6 +364,26 @@ impl Peer {
             }
             Some(_) => Err(OfflineReason::Malformed),
             None => Ok(None),
+        }
+    }
+
+    /// Returns whether `handshake` may replace the connection now, and fails if it never may.
+    fn advance_trial(
+        &self,
+        now: Instant,
+        handshake: &mut Handshake,
+        context: &Context,
+    ) -> Result<bool, OfflineReason> {
+        let Some(connection) = &self.connection else { return Ok(true) };
+        if handshake.trial.is_none() && handshake.get_transport() == Transport::Tcp {
+            let limit = connection.path.get_limit(&context.uplink);
+            handshake.trial = (connection.get_throttled_udp_rate(context))
+                .map(|udp_rate| TcpTrial::new(now, udp_rate, limit, &handshake.session));
+        }
+        match handshake.trial.as_mut().map(|trial| trial.advance(now, &mut handshake.session)) {
+            None | Some(TrialState::Passed) => Ok(true),
+            Some(TrialState::Running) => Ok(false),
+            Some(TrialState::Failed) => Err(OfflineReason::NoReply),
         }
     }
 

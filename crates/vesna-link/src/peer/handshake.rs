@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::schedule::DIAL_TIMEOUT;
+use super::trial::TcpTrial;
 use crate::event::{OfflineReason, Transport};
 use crate::transport::Context;
 use crate::transport::carrier::Carrier;
+use crate::transport::datagram::MAX_SEALED_LEN;
 use crate::transport::quic::envelope::{Envelope, HandshakePacket};
 use crate::transport::quic::session::{Dial, Reception, Session};
 use crate::transport::tcp::stream::{PROXY_TIMEOUT, Route, STALL_TIMEOUT};
@@ -14,12 +16,18 @@ use crate::transport::tcp::stream::{PROXY_TIMEOUT, Route, STALL_TIMEOUT};
 /// A handshake that has had a reply ends after this long without progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// The padding of trials counts as progress until a handshake is this old.
+const MAX_TRIAL_AGE: Duration = Duration::from_secs(20);
+
 pub(super) struct Handshake {
     pub(super) session: Box<Session>,
     pub(super) is_dialer: bool,
     pub(super) has_reply: bool,
     /// Whether the friend's key has been checked.
     pub(super) is_verified: bool,
+    pub(super) is_hello_sent: bool,
+    /// This end's trial, until it ends.
+    pub(super) trial: Option<TcpTrial>,
     /// Whether QUIC's timers run.
     is_retransmitting: bool,
     start_time: Instant,
@@ -48,6 +56,8 @@ impl Handshake {
             is_dialer: dial.is_dialer,
             has_reply: !dial.is_dialer,
             is_verified: false,
+            is_hello_sent: false,
+            trial: None,
             is_retransmitting: is_eager && is_udp && context.uplink.may_repeat_dials(),
             start_time: now,
             expiry_time: now + timeout,
@@ -61,7 +71,8 @@ impl Handshake {
     pub(super) fn get_timeout(&mut self) -> Instant {
         let quic_time = self.session.get_timeout().filter(|_| self.is_retransmitting);
         let tcp_time = self.session.carrier.as_tcp().and_then(|group| group.get_timeout());
-        quic_time.into_iter().chain(tcp_time).fold(self.expiry_time, Instant::min)
+        let trial_time = self.trial.as_ref().map(TcpTrial::get_timeout);
+        [quic_time, tcp_time, trial_time].into_iter().flatten().fold(self.expiry_time, Instant::min)
     }
 
     /// Returns for how long this TCP dial has been waiting on `route`, if it still is.
@@ -124,6 +135,10 @@ impl Handshake {
         for (index, datagrams) in inputs.into_iter().enumerate() {
             let (had_reply, mut buffer) = (self.has_reply, Vec::new());
             for mut datagram in datagrams {
+                let is_trial = self.trial.is_some() || datagram.len() > 2 * MAX_SEALED_LEN;
+                if self.is_verified && is_trial && now < self.start_time + MAX_TRIAL_AGE {
+                    self.expiry_time = now + PROGRESS_TIMEOUT;
+                }
                 if self.handle_masked(now, &mut datagram, context).is_none()
                     && let Some(Envelope::Handshake(packet)) =
                         self.session.open_envelope(&datagram, &mut buffer)

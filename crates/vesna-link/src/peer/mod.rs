@@ -7,6 +7,7 @@ mod handshake;
 mod keys;
 mod receive;
 mod schedule;
+mod trial;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -244,6 +245,7 @@ impl Peer {
                     self.schedule.revert_move_to_tcp(now);
                 }
                 Signal::UdpThrottled(is_throttled) => connection.is_friend_throttled = is_throttled,
+                Signal::Padding(_) => {}
                 Signal::StreamLimit(limit) => {
                     if let Some(group) = connection.session.carrier.as_tcp() {
                         group.friend_limit = limit;

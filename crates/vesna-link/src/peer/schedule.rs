@@ -2,7 +2,8 @@
 //!
 //! UDP is preferred. TCP is dialed beside it once a UDP dial has gone unanswered, or while UDP is
 //! throttled. A link that runs on TCP keeps dialing UDP, less and less often, until that replaces it.
-//! A policer for all protocols harms TCP more than UDP, so a move that brings no gain is reverted.
+//! A policer for all protocols harms TCP more than UDP, so TCP replaces throttled UDP only after a
+//! [trial](super::trial), and a move that still brings no gain is reverted.
 
 use std::time::{Duration, Instant};
 
@@ -58,7 +59,7 @@ pub(super) struct DialSchedule {
     has_moved_to_tcp: bool,
     /// The bytes per second that the last UDP connection delivered through a policer.
     policed_udp_rate: Option<f64>,
-    /// The moves to TCP in a row that were reverted.
+    /// The moves to TCP in a row that failed their trial or were reverted.
     reverted_move_count: u32,
     /// Throttling causes no move to TCP before this time.
     next_move_time: Instant,
@@ -163,13 +164,20 @@ impl DialSchedule {
     pub(super) fn revert_move_to_tcp(&mut self, now: Instant) -> bool {
         let has_moved = std::mem::take(&mut self.has_moved_to_tcp);
         if has_moved {
-            self.next_move_time = now + get_suspect_backoff(self.reverted_move_count);
-            self.reverted_move_count += 1;
+            self.postpone_move_to_tcp(now);
             self.udp_failure_count = 0;
             self.next_udp_time = now;
             self.eager_end_time = now + EAGER_PERIOD;
         }
         has_moved
+    }
+
+    /// Ignores throttling for a period that doubles each time, unless one is running.
+    pub(super) fn postpone_move_to_tcp(&mut self, now: Instant) {
+        if !self.is_throttling_ignored(now) {
+            self.next_move_time = now + get_suspect_backoff(self.reverted_move_count);
+            self.reverted_move_count += 1;
+        }
     }
 
     pub(super) fn is_throttling_ignored(&self, now: Instant) -> bool {

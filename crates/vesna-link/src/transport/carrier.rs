@@ -119,6 +119,12 @@ impl Carrier {
             context.uplink.charge_handshake(ip_len, is_dialer);
             return ip_len;
         }
+        if class == Class::Trial {
+            if context.uplink.handshakes.is_limited() {
+                context.uplink.charge_handshake(ip_len, true);
+            }
+            return ip_len;
+        }
         // A connection is paced even while its sends fail, or it would retransmit without pause.
         context.uplink.charge(ip_len + unsent_len);
         ip_len + unsent_len

@@ -12,4 +12,7 @@ pub(crate) enum Class {
     Handshake {
         is_dialer: bool,
     },
+    /// As `Handshake`, in a trial of TCP. Only an owner's limit is charged, since the pacer has the
+    /// rate of throttled UDP, which is to go on meanwhile.
+    Trial,
 }

@@ -20,6 +20,7 @@ const PROBE_REPORT: u8 = 2;
 const RATE_LIMIT: u8 = 3;
 const STREAM_LIMIT: u8 = 4;
 const UDP_THROTTLED: u8 = 5;
+const PADDING: u8 = 6;
 
 const SECRET_OPTION: u8 = 0;
 const THROTTLED_OPTION: u8 = 1;
@@ -41,6 +42,8 @@ pub(crate) enum Signal {
     StreamLimit(u8),
     /// Whether the sender finds its UDP throttled. Only the receiver may be able to dial TCP.
     UdpThrottled(bool),
+    /// This many bytes for a trial of TCP. The receiver skips it, like any unknown kind.
+    Padding(usize),
 }
 
 /// The fields up to `instance`, then a list of options: kind (1 byte), length (2), value.
@@ -101,6 +104,7 @@ impl Signal {
             Self::UdpThrottled(is_throttled) => {
                 output.extend([UDP_THROTTLED, u8::from(*is_throttled)])
             }
+            Self::Padding(len) => output.resize(*len, PADDING),
             Self::RateLimit(rate) => {
                 output.push(RATE_LIMIT);
                 output.extend(rate.to_be_bytes());

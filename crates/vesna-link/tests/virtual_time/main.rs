@@ -13,6 +13,7 @@ mod rates;
 mod serials;
 mod silence;
 mod tcp;
+mod throttled_lines;
 
 use network::{End, Line, Network};
 use vesna_proto::Lane;

@@ -357,32 +357,6 @@ fn move_to_failing_tcp_is_reverted_and_tried_again_later() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a trial of TCP interrupts a policed link")]
-fn known_issue_trial_of_tcp_interrupts_a_policed_link() {
-    let (mut network, ends) = run_with_failing_tcp();
-    let up_count = network.get_friend(ends[1]).up_count;
-    assert_eq!(up_count, 1, "known issue: a trial of TCP interrupts a policed link");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the node overloads a line of 64 kbit/s")]
-fn known_issue_line_of_64_kbit_is_overloaded() {
-    let slow_line = Line::new([0.064, 0.064, 30.0, 0.0, 0.0, 1000.0]);
-    let mut network = Network::new(20, &[slow_line, CLEAN_LINE]);
-    let ends = network.add_friendship(0, 1);
-    network.run_for(3.0);
-    assert_connected(&mut network, ends);
-    network.get_friend(ends[0]).bulk_count = 1000;
-    let start_bytes = network.nodes[0].links.get_stats().sent_bytes;
-    network.run_for(90.0);
-    let sent_bytes = network.nodes[0].links.get_stats().sent_bytes - start_bytes;
-    assert!(
-        sent_bytes <= 91 * 8000,
-        "known issue: the node overloads a line of 64 kbit/s with {sent_bytes} bytes"
-    );
-}
-
-#[test]
 fn move_to_tcp_restores_the_uplink_that_the_policer_has_cut() {
     let (mut network, ends) = connect_pair(18, &[]);
     network.policed_rate = Some(16e3);

@@ -48,6 +48,9 @@ impl EventLoop {
             LinkEvent::LinkRate { link, bits_per_s } => {
                 context.protocol.set_link_rate(link, bits_per_s);
             }
+            LinkEvent::RoundTrip { link, duration } => {
+                context.protocol.set_round_trip(link, duration);
+            }
             LinkEvent::ReceiveRate { link, bits_per_s } => {
                 context.protocol.set_receive_rate(context.time, link, bits_per_s);
             }

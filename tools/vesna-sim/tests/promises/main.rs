@@ -31,5 +31,6 @@ mod routes;
 mod scale;
 mod series;
 mod sharing;
+mod slow_links;
 mod support;
 mod versions;

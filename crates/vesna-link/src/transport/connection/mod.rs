@@ -39,8 +39,12 @@ const TIMER_LAG: Duration = Duration::from_millis(50);
 /// repeated, and the best result counts.
 const TCP_PROBE_REPEAT_COUNT: u8 = 3;
 
-/// The pause after a probe that a policer has dropped. Each one displaces a second of messages.
+/// The pause of the probes after a policer has dropped one, or many messages. Each one displaces a
+/// second of messages, and a short one passes at the rate of the line.
 const POLICED_PROBE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The least change of the round trip that is reported.
+const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(100);
 
 pub(crate) struct Connection {
     pub(crate) link: LinkId,
@@ -81,6 +85,8 @@ pub(crate) struct Connection {
     is_sample_needed: bool,
     probe_receiver: ProbeReceiver,
     pub(crate) receive_rate: PeakRate,
+    /// The last [`Event::RoundTrip`].
+    reported_round_trip: Duration,
     /// Our address as the friend sees it.
     pub(crate) observed_address: Option<SocketAddr>,
     /// The address of this machine at which the last UDP packet arrived.
@@ -128,6 +134,7 @@ impl Connection {
             is_sample_needed: false,
             probe_receiver: ProbeReceiver::default(),
             receive_rate: PeakRate::default(),
+            reported_round_trip: Duration::ZERO,
             observed_address: None,
             arrival_ip: None,
             arrival_change_time: now,
@@ -256,6 +263,7 @@ impl Connection {
         }
         if std::mem::take(&mut self.has_input) {
             self.update_counters(context);
+            self.report_round_trip(context);
             self.read_lanes(now, context)?;
             self.session.poll_signals()?;
         }
@@ -266,6 +274,9 @@ impl Connection {
             return Err(OfflineReason::NoReply);
         }
         self.throttling.advance(now, &self.counters, self.path.get_line_rate(&context.uplink));
+        if let Some(time) = self.throttling.get_policing_time() {
+            self.next_probe_time = self.next_probe_time.max(time + POLICED_PROBE_INTERVAL);
+        }
         let is_throttled = self.may_move_to_tcp() && self.throttling.is_throttled();
         if std::mem::replace(&mut self.is_throttling_reported, is_throttled) != is_throttled {
             self.session.push_signal(&Signal::UdpThrottled(is_throttled));
@@ -339,6 +350,16 @@ impl Connection {
         self.throttling.get_policed_rate()
     }
 
+    /// Returns the rate that TCP must exceed, if this connection runs on throttled UDP. The estimates
+    /// cover a link that is idle, or shares its line with others.
+    pub(crate) fn get_throttled_udp_rate(&self, context: &Context) -> Option<f64> {
+        let rate = self.throttling.get_throttled_rate()?;
+        let estimates = self.path.get_estimates(&context.uplink).into_iter();
+        (self.get_transport() == Transport::Udp).then(|| {
+            estimates.filter(|&estimate| estimate < MAX_THROTTLED_RATE).fold(rate, f64::max)
+        })
+    }
+
     fn may_move_to_tcp(&self) -> bool {
         self.get_transport() == Transport::Udp && !self.is_throttling_ignored
     }
@@ -363,6 +384,15 @@ impl Connection {
         }
         self.liveness.record_ping(now);
         self.forced_packet_count = self.forced_packet_count.max(1);
+    }
+
+    fn report_round_trip(&mut self, context: &mut Context) {
+        if let Some(duration) = self.session.quic.connection.as_ref().map(|quic| quic.rtt())
+            && duration.abs_diff(self.reported_round_trip) > ROUND_TRIP_RESOLUTION
+        {
+            self.reported_round_trip = duration;
+            context.events.push_back(Event::RoundTrip { link: self.link, duration });
+        }
     }
 
     fn update_counters(&mut self, context: &mut Context) {

@@ -161,7 +161,7 @@ impl Connection {
         if sent_len > 0 {
             self.last_send_time = now;
             match class {
-                Class::Priority | Class::Handshake { .. } => {
+                Class::Priority | Class::Handshake { .. } | Class::Trial => {
                     (self.last_priority_time, self.is_sample_needed) = (now, false)
                 }
                 Class::Bulk => self.is_sample_needed = true,

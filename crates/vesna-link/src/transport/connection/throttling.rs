@@ -42,6 +42,10 @@ pub(super) struct ThrottleDetector {
     /// The sum of the delivered rates of the lossy windows since `score` was 0, and their number.
     lossy_rate_sum: f64,
     lossy_window_count: u32,
+    /// When the last lossy window ended.
+    last_loss_time: Instant,
+    /// The highest delivered rate of a window since `score` was 0.
+    max_rate: f64,
 }
 
 impl ThrottleDetector {
@@ -53,6 +57,8 @@ impl ThrottleDetector {
             recovery_end_time: now,
             lossy_rate_sum: 0.0,
             lossy_window_count: 0,
+            last_loss_time: now,
+            max_rate: 0.0,
         }
     }
 
@@ -82,12 +88,14 @@ impl ThrottleDetector {
             _ => self.score.saturating_sub(1),
         };
         self.score = score.min(THROTTLED_SCORE);
+        self.max_rate = if score == 0 { 0.0 } else { self.max_rate.max(delivered_rate) };
         if score == 0 {
             self.lossy_rate_sum = 0.0;
             self.lossy_window_count = 0;
         } else if is_lossy {
             self.lossy_rate_sum += delivered_rate;
             self.lossy_window_count += 1;
+            self.last_loss_time = now;
         }
         self.start_time = now;
         self.start_bytes = [counters.acked_bytes, counters.lost_bytes, counters.sent_bytes];
@@ -95,6 +103,16 @@ impl ThrottleDetector {
 
     pub(super) fn is_throttled(&self) -> bool {
         self.score == THROTTLED_SCORE
+    }
+
+    /// Returns the most bytes per second that the link has delivered, if it is or has just been throttled.
+    pub(super) fn get_throttled_rate(&self) -> Option<f64> {
+        (self.score > THROTTLED_SCORE / 2).then_some(self.max_rate)
+    }
+
+    /// Returns when a policer last dropped much, if the link has one.
+    pub(super) fn get_policing_time(&self) -> Option<Instant> {
+        self.get_policed_rate().map(|_| self.last_loss_time)
     }
 
     /// Returns the bytes per second that a throttled link delivers under heavy loss, if it has that.

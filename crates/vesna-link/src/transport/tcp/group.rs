@@ -202,7 +202,7 @@ impl StreamGroup {
         let count = self.streams.len();
         let indices = match class {
             _ if !self.has_reply => 0..count,
-            Class::Priority | Class::Handshake { .. } => 0..1,
+            Class::Priority | Class::Handshake { .. } | Class::Trial => 0..1,
             Class::Bulk => {
                 self.last_bulk_index = self.select_bulk_stream();
                 self.last_bulk_index..self.last_bulk_index + 1

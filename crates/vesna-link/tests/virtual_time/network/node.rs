@@ -60,6 +60,7 @@ pub struct FriendState {
     pub search_delays: Vec<Duration>,
     pub bits_per_s: u64,
     pub receive_bits_per_s: u64,
+    pub round_trip: Duration,
     is_search_due: bool,
 }
 
@@ -121,6 +122,7 @@ impl Node {
             search_delays: Vec::new(),
             bits_per_s: 0,
             receive_bits_per_s: 0,
+            round_trip: Duration::ZERO,
             is_search_due: false,
         };
         self.friends.insert(link, state);
@@ -224,6 +226,9 @@ impl Node {
             }
             Event::ReceiveRate { link, bits_per_s } => {
                 self.friends.get_mut(&link).unwrap().receive_bits_per_s = bits_per_s;
+            }
+            Event::RoundTrip { link, duration } => {
+                self.friends.get_mut(&link).unwrap().round_trip = duration;
             }
             Event::UplinkRate(_) | Event::ResolveHost { .. } => {}
         }

@@ -14,6 +14,8 @@ pub struct Pipe {
     /// Nothing is delivered while this is set.
     pub is_stalled: bool,
     pub is_closed: bool,
+    /// The bytes that may still be delivered, if a policer limits them.
+    pub read_budget: Option<usize>,
     /// Every byte that has been written.
     pub capture: Vec<u8>,
     unread: VecDeque<u8>,
@@ -32,7 +34,15 @@ pub struct TcpConnection {
 
 impl Pipe {
     pub fn has_input(&self) -> bool {
-        !self.is_stalled && !self.unread.is_empty()
+        !self.is_blocked() && !self.unread.is_empty()
+    }
+
+    pub fn count_delivered_bytes(&self) -> usize {
+        self.capture.len() - self.unread.len()
+    }
+
+    fn is_blocked(&self) -> bool {
+        self.is_stalled || self.read_budget == Some(0)
     }
 }
 
@@ -58,8 +68,13 @@ impl vesna_link::ByteStream for PipeEnd {}
 impl Read for PipeEnd {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut pipe = self.0[1].lock().unwrap();
-        match pipe.has_input() || (pipe.is_closed && !pipe.is_stalled) {
-            true => pipe.unread.read(buffer),
+        match pipe.has_input() || (pipe.is_closed && !pipe.is_blocked()) {
+            true => {
+                let max_len = buffer.len().min(pipe.read_budget.unwrap_or(usize::MAX));
+                let len = pipe.unread.read(&mut buffer[..max_len])?;
+                pipe.read_budget = pipe.read_budget.map(|budget| budget - len);
+                Ok(len)
+            }
             false => Err(io::ErrorKind::WouldBlock.into()),
         }
     }
@@ -68,7 +83,7 @@ impl Read for PipeEnd {
 impl Write for PipeEnd {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
         let mut pipe = self.0[0].lock().unwrap();
-        if pipe.is_stalled && pipe.unread.len() >= BUFFER_LEN {
+        if pipe.is_blocked() && pipe.unread.len() >= BUFFER_LEN {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         pipe.capture.extend(buffer);

@@ -3,6 +3,10 @@
 //! Each distinct list is fetched once, from the first of its holders that answers. Anyone can forge
 //! a hit, so a list that is never sent must not delay the others: requests are paced, but none
 //! waits for the answer to another list's.
+//!
+//! An attempt that times out is *suspended*: it keeps its pages, still takes late ones, and resumes at
+//! its first absent page when its holder is asked again. So a list arrives over a route of any round
+//! trip, and no timeout depends on that of the hit, which would show a holder the searcher's distance.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,13 +22,16 @@ use crate::stats::DropReason;
 use crate::wire::frame::{CircuitId, CircuitNonce, FrameKey};
 use crate::wire::list::{List, ListId, ListRequest, get_text_len};
 use crate::wire::{Body, Cell, Kind, Label, Marks, Target};
-use crate::{ContentHash, SearchId, Time};
+use crate::{ContentHash, FileInfo, SearchId, Time};
 
-/// The time after which an attempt without a new page fails.
+/// The time after which an attempt without a new page is suspended.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// That time once a page has arrived twice, which shows that its request was repeated too early.
+const SLOW_PAGE_TIMEOUT: Duration = Duration::from_secs(12);
+
 /// The pages of one list that are requested at a time.
-const WINDOW_LEN: u8 = 4;
+const WINDOW_LEN: usize = 4;
 
 /// The share of the uplink that the first requests of attempts take at most, and their highest rate
 /// per second and burst.
@@ -69,14 +76,19 @@ struct Attempt {
     nonce: CircuitNonce,
     /// The parts of the list, by page index.
     pages: BTreeMap<u8, Vec<u8>>,
-    requested_count: u8,
-    expires_at: Time,
+    /// The absent pages that have been requested since the attempt started or resumed.
+    requested_indexes: Vec<u8>,
+    timeout: Duration,
+    /// `None` while the attempt is suspended.
+    expires_at: Option<Time>,
 }
 
 pub(super) struct ListClient {
     owners: BTreeMap<ListOwner, Lists>,
     queue: BTreeSet<(DueList, ListOwner)>,
     attempts: BTreeMap<Label, Attempt>,
+    /// The attempts of each list: at most one that runs, and one that is suspended.
+    labels: BTreeSet<(FetchKey, Label)>,
     expiry_times: BTreeSet<(Time, Label)>,
     attempt_budget: TokenBucket,
     deliveries: VecDeque<(ListOwner, Delivery)>,
@@ -89,6 +101,7 @@ impl ListClient {
             owners: BTreeMap::new(),
             queue: BTreeSet::new(),
             attempts: BTreeMap::new(),
+            labels: BTreeSet::new(),
             expiry_times: BTreeSet::new(),
             attempt_budget: TokenBucket::new(MAX_ATTEMPT_RATE, ATTEMPT_BURST),
             deliveries: VecDeque::new(),
@@ -163,6 +176,7 @@ impl ListClient {
         {
             self.queue.retain(|&(_, other)| other != owner);
             self.attempts.retain(|_, attempt| attempt.key.0 != owner);
+            self.labels.retain(|((other, _), _)| *other != owner);
             self.expiry_times.retain(|(_, label)| self.attempts.contains_key(label));
         }
     }
@@ -188,21 +202,28 @@ impl ListClient {
         let part = id.get_page_range(page_index).and_then(|range| page.get(..range.len()));
         let part = part.ok_or(DropReason::Malformed)?;
         if attempt.pages.contains_key(&page_index) {
+            attempt.timeout = SLOW_PAGE_TIMEOUT;
             return Err(DropReason::Replayed);
         }
         attempt.pages.insert(page_index, part.to_vec());
-        self.expiry_times.remove(&(attempt.expires_at, label));
+        attempt.requested_indexes.retain(|&index| index != page_index);
         if attempt.pages.len() < id.count_pages().into() {
-            attempt.send_requests(context, label);
-            self.expiry_times.insert((attempt.expires_at, label));
+            let expires_at = attempt.send_requests(context, label);
+            if let Some(old) = attempt.expires_at.as_mut() {
+                self.expiry_times.remove(&(std::mem::replace(old, expires_at), label));
+                self.expiry_times.insert((expires_at, label));
+            }
+            self.update_lists(owner, |lists| lists.record_page(id));
             return Ok(None);
         }
         let list = List(std::mem::take(&mut attempt.pages).into_values().flatten().collect());
-        self.attempts.remove(&label);
+        let is_running = attempt.expires_at.is_some();
+        self.remove_attempt(label);
         let files = List::decode(&list.0, id.get_max_decompressed_len()).ok();
         let files = files.filter(|files| list.compute_id(files.len()) == id);
-        let delivery = self.update_lists(owner, |lists| lists.end_attempt(id, files));
-        self.deliveries.extend(delivery.flatten().map(|delivery| (owner, delivery)));
+        if is_running || files.is_some() {
+            self.end_attempt((owner, id), files);
+        }
         Ok(Some(owner))
     }
 
@@ -212,10 +233,7 @@ impl ListClient {
         while let Some(&(_, label)) = self.expiry_times.first().filter(|(at, _)| *at <= context.now)
         {
             self.expiry_times.pop_first();
-            if let Some(Attempt { key: (owner, id), .. }) = self.attempts.remove(&label) {
-                self.update_lists(owner, |lists| lists.end_attempt(id, None));
-                owners.insert(owner);
-            }
+            owners.extend(self.suspend_attempt(label));
         }
         let rate = context.scheduler.get_uplink_rate() * UPLINK_SHARE / REQUEST_LEN;
         self.attempt_budget.set_rate(rate.clamp(1.0, MAX_ATTEMPT_RATE), ATTEMPT_BURST);
@@ -251,6 +269,41 @@ impl ListClient {
         Some(result)
     }
 
+    /// Returns the labels of the attempts for `key`.
+    fn list_labels(&self, key: FetchKey) -> Vec<Label> {
+        self.labels.range((key, Label::MIN)..=(key, Label::MAX)).map(|&(_, label)| label).collect()
+    }
+
+    fn remove_attempt(&mut self, label: Label) {
+        if let Some(Attempt { key, expires_at, .. }) = self.attempts.remove(&label) {
+            self.labels.remove(&(key, label));
+            expires_at.inspect(|&expires_at| _ = self.expiry_times.remove(&(expires_at, label)));
+        }
+    }
+
+    /// Calls [`Lists::end_attempt`], and removes the attempts of a list that has arrived or failed.
+    fn end_attempt(&mut self, key @ (owner, id): FetchKey, files: Option<Vec<FileInfo>>) {
+        let delivery = self.update_lists(owner, |lists| lists.end_attempt(id, files));
+        self.deliveries.extend(delivery.flatten().map(|delivery| (owner, delivery)));
+        if !self.owners.get(&owner).is_some_and(|lists| lists.is_pending(id)) {
+            self.list_labels(key).into_iter().for_each(|label| self.remove_attempt(label));
+        }
+    }
+
+    /// Suspends an attempt that has timed out, and returns its owner. Of two suspended ones, that with
+    /// more pages stays, or else the older, whose pages are due first.
+    fn suspend_attempt(&mut self, label: Label) -> Option<ListOwner> {
+        let attempt = self.attempts.get_mut(&label)?;
+        attempt.expires_at = None;
+        let (key, page_count) = (attempt.key, attempt.pages.len());
+        if let Some(other) = self.list_labels(key).into_iter().find(|&other| other != label) {
+            let is_ahead = page_count > self.attempts.get(&other)?.pages.len();
+            self.remove_attempt(if is_ahead { other } else { label });
+        }
+        self.end_attempt(key, None);
+        Some(key.0)
+    }
+
     fn start_attempt(
         &mut self,
         context: &mut Context<'_>,
@@ -258,33 +311,42 @@ impl ListClient {
     ) -> Option<()> {
         let lists = self.owners.get_mut(&owner)?;
         let holder = lists.start_attempt(id)?;
-        let nonce: CircuitNonce = context.rng.random();
+        let terms = lists.terms;
+        let mut suspended = self.list_labels(key).into_iter().flat_map(|it| self.attempts.get(&it));
+        let resumed = suspended.find(|attempt| attempt.holder.token.ticket == holder.token.ticket);
+        let nonce = resumed.map_or_else(|| context.rng.random(), |attempt| attempt.nonce);
         let label = CircuitId::derive(&holder.token.ticket, &nonce).label;
-        let mut attempt = Attempt {
+        let attempt = self.attempts.entry(label).or_insert_with(|| Attempt {
             key,
             holder,
-            terms: lists.terms,
+            terms,
             nonce,
             pages: BTreeMap::new(),
-            requested_count: 0,
-            expires_at: context.now,
-        };
-        attempt.send_requests(context, label);
-        self.expiry_times.insert((attempt.expires_at, label));
-        self.attempts.insert(label, attempt);
+            requested_indexes: Vec::new(),
+            timeout: PAGE_TIMEOUT,
+            expires_at: None,
+        });
+        attempt.requested_indexes.clear();
+        let expires_at = attempt.send_requests(context, label);
+        attempt.expires_at = Some(expires_at);
+        self.expiry_times.insert((expires_at, label));
+        self.labels.insert((key, label));
         Some(())
     }
 }
 
 impl Attempt {
-    /// Requests the pages that the window has room for, and restarts the timeout.
-    fn send_requests(&mut self, context: &mut Context<'_>, label: Label) {
+    /// Requests the pages that the window has room for, and returns when they are overdue.
+    fn send_requests(&mut self, context: &mut Context<'_>, label: Label) -> Time {
         let (id, Holder { token, path, .. }) = (self.key.1, &self.holder);
         // The request must not show the true round trip to the sender of the hit or the page.
         let delay = path.hops.sample_round_trip(context.rng);
-        self.expires_at = context.now + delay + PAGE_TIMEOUT;
-        while self.requested_count < id.count_pages().min(self.pages.len() as u8 + WINDOW_LEN) {
-            let (kind, page_index) = (Kind::ListRequest, self.requested_count);
+        while self.requested_indexes.len() < WINDOW_LEN
+            && let Some(page_index) = (0..id.count_pages()).find(|index| {
+                !self.pages.contains_key(index) && !self.requested_indexes.contains(index)
+            })
+        {
+            let kind = Kind::ListRequest;
             let mut body = Body::with_capacity(0);
             body.as_output().extend([&token.ticket[..], &self.nonce].concat());
             let sealed_offset = body.as_mut_slice().len();
@@ -299,7 +361,8 @@ impl Attempt {
             );
             let payload = Payload { kind, label, counter, marks: Marks::new(1.0), body };
             context.send(path, &label.to_be_bytes(), delay, payload);
-            self.requested_count += 1;
+            self.requested_indexes.push(page_index);
         }
+        context.now + delay + self.timeout
     }
 }

@@ -24,7 +24,7 @@ const FILE_ALLOWANCE: usize = 1000;
 /// name a long list and never send it.
 const MAX_RESERVED_COUNT: usize = 250;
 
-/// The attempts that a list gets beyond one for each of its holders.
+/// The attempts that a list gets beyond one for each of its holders, and one for each page that arrives.
 const EXTRA_ATTEMPT_COUNT: usize = 3;
 
 /// The most holders that wait for one list. A download keeps no more.
@@ -102,6 +102,10 @@ struct Fetch {
     /// The first one is asked next.
     holders: VecDeque<Holder>,
     attempt_count: usize,
+    /// The attempts that pages have earned. They are at most as many as the list has pages.
+    earned_count: usize,
+    /// The files of the allowance that the first attempt holds.
+    reserved_count: usize,
     files: Option<Vec<FileInfo>>,
     source_count: usize,
 }
@@ -149,7 +153,15 @@ impl Lists {
             return None;
         }
         let holders = [holder].into();
-        let fetch = Fetch { index, holders, attempt_count: 0, files: None, source_count: 0 };
+        let fetch = Fetch {
+            index,
+            holders,
+            attempt_count: 0,
+            earned_count: 0,
+            reserved_count: 0,
+            files: None,
+            source_count: 0,
+        };
         self.fetches.insert(id, fetch);
         if id.is_directory() {
             self.directory_count += 1;
@@ -202,11 +214,24 @@ impl Lists {
 
     /// Returns the holder for the next attempt at a due list.
     pub(super) fn start_attempt(&mut self, id: ListId) -> Option<Holder> {
-        let fetch = self.fetches.get_mut(&id)?;
+        let fetch = self.fetches.get_mut(&id).filter(|fetch| fetch.files.is_none())?;
         let holder = fetch.holders.front()?.clone();
         fetch.holders.rotate_left(1);
         fetch.attempt_count += 1;
         Some(holder)
+    }
+
+    /// Records that a new page of a list has arrived.
+    pub(super) fn record_page(&mut self, id: ListId) {
+        if let Some(fetch) = self.fetches.get_mut(&id) {
+            fetch.earned_count = (fetch.earned_count + 1).min(usize::from(id.count_pages()) - 1);
+        }
+    }
+
+    /// Returns whether a list that has had an attempt has neither arrived nor failed.
+    pub(super) fn is_pending(&self, id: ListId) -> bool {
+        self.fetches.get(&id).is_some_and(|fetch| fetch.files.is_none())
+            && !self.failed.contains(&id)
     }
 
     /// Records the `files` that an attempt has fetched, or its failure.
@@ -217,10 +242,9 @@ impl Lists {
     ) -> Option<Delivery> {
         let fetch = self.fetches.get_mut(&id)?;
         let Fetch { attempt_count, index, .. } = *fetch;
-        if attempt_count == 1 {
-            self.reserved_count -= count_reserved_files(id);
-        }
-        if files.is_none() && attempt_count < fetch.holders.len() + EXTRA_ATTEMPT_COUNT {
+        self.reserved_count -= std::mem::take(&mut fetch.reserved_count);
+        let max_attempt_count = fetch.holders.len() + EXTRA_ATTEMPT_COUNT + fetch.earned_count;
+        if files.is_none() && attempt_count < max_attempt_count {
             self.due.push(DueList { attempt_count, index, id });
             self.start_deferred();
             return None;
@@ -251,9 +275,10 @@ impl Lists {
 
     fn start_fetch(&mut self, id: ListId) {
         let Some(fetch) = self.fetches.get_mut(&id) else { return };
-        fetch.attempt_count = 0;
+        (fetch.attempt_count, fetch.earned_count) = (0, 0);
+        fetch.reserved_count = count_reserved_files(id);
         self.pending_count += 1;
-        self.reserved_count += count_reserved_files(id);
+        self.reserved_count += fetch.reserved_count;
         self.due.push(DueList { attempt_count: 0, index: fetch.index, id });
     }
 

@@ -1,4 +1,5 @@
-//! One link's offers, from their arrival to that of their queries. Nothing stays for more than 2 s.
+//! One link's offers, from their arrival to that of their queries. Nothing stays for longer than
+//! the link's lifetime.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -127,9 +128,9 @@ impl Intake {
         self.undelivered_share < MAX_UNDELIVERED_SHARE
     }
 
-    pub(super) fn remove_expired(&mut self, now: Time) {
+    pub(super) fn remove_expired(&mut self, now: Time, lifetime: Duration) {
         let is_expired = |at: Time| now - at >= MAX_QUEUE_DELAY;
-        while self.requested.pop_front_if(|request| is_expired(request.sent_at)).is_some() {
+        while self.requested.pop_front_if(|request| now - request.sent_at >= lifetime).is_some() {
             self.record_outcome(false);
         }
         while let Some((_, id)) = self.deferred.pop_front_if(|(at, _)| is_expired(*at)) {

@@ -1,0 +1,89 @@
+//! Measures TCP beside throttled UDP, before it may replace that.
+//!
+//! A provider that throttles all protocols harms TCP more than UDP, and every move interrupts the
+//! link. So an end whose UDP is throttled first sends padding on the TCP handshake, and withholds
+//! its `Hello` unless that is acknowledged clearly faster. Rates are in bytes per second.
+
+use std::time::{Duration, Instant};
+
+use crate::transport::quic::session::Session;
+use crate::transport::signal::Signal;
+
+/// Shorter than the timeouts of a handshake and of the UDP connection. A policer's burst of one
+/// second adds a third to what passes in this time.
+const DURATION: Duration = Duration::from_secs(3);
+
+/// TCP must deliver this many times the rate of UDP, and at least [`MIN_RATE`].
+const MIN_GAIN: f64 = 1.5;
+const MIN_RATE: f64 = 24e3;
+
+/// Under an owner's limit, this share of it suffices, if that is this many times the rate of UDP.
+const LIMIT_SHARE: f64 = 0.7;
+const MIN_LIMITED_GAIN: f64 = 1.25;
+
+/// Padding leaves at this many times the required rate, so a trial that passes takes half of [`DURATION`].
+const PACING_GAIN: f64 = 2.0;
+
+const PADDING_LEN: usize = 4 << 10;
+const TICK: Duration = Duration::from_millis(20);
+
+/// The most padding of one iteration. It is half of what TLS buffers for a blocked connection.
+const MAX_BURST_LEN: usize = 32 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TrialState {
+    Running,
+    Passed,
+    Failed,
+}
+
+pub(super) struct TcpTrial {
+    start_time: Instant,
+    update_time: Instant,
+    pacing_rate: f64,
+    required_len: usize,
+    sent_len: usize,
+    start_acked_bytes: u64,
+}
+
+impl TcpTrial {
+    /// Starts a trial beside UDP that carries `udp_rate`, on a link that the owners allow `limit`.
+    pub(super) fn new(now: Instant, udp_rate: f64, limit: f64, session: &Session) -> Self {
+        let limited_rate = (LIMIT_SHARE * limit).max(MIN_LIMITED_GAIN * udp_rate);
+        let required_rate = (MIN_GAIN * udp_rate).max(MIN_RATE).min(limited_rate);
+        Self {
+            start_time: now,
+            update_time: now,
+            pacing_rate: (PACING_GAIN * required_rate).min(limit),
+            required_len: (required_rate * DURATION.as_secs_f64()) as usize,
+            sent_len: 0,
+            start_acked_bytes: session.quic.get_ack_counters().acked_bytes,
+        }
+    }
+
+    pub(super) fn get_timeout(&self) -> Instant {
+        self.update_time + TICK
+    }
+
+    /// Queues the padding that is due on `session`.
+    pub(super) fn advance(&mut self, now: Instant, session: &mut Session) -> TrialState {
+        self.update_time = now;
+        let acked_len = session.quic.get_ack_counters().acked_bytes - self.start_acked_bytes;
+        if acked_len >= self.required_len as u64 {
+            return TrialState::Passed;
+        }
+        if now >= self.start_time + DURATION {
+            return TrialState::Failed;
+        }
+        // What is in flight when a trial fails still fills the line, so it is a third at most.
+        let max_len = ((self.pacing_rate * (now - self.start_time).as_secs_f64()) as usize)
+            .min(acked_len as usize + self.required_len / 3)
+            .min(self.sent_len + MAX_BURST_LEN)
+            .min(self.required_len);
+        while self.sent_len < max_len && session.carrier.is_bulk_ready() {
+            session.push_signal(&Signal::Padding(PADDING_LEN));
+            self.sent_len += PADDING_LEN;
+        }
+        TrialState::Running
+    }
+}

@@ -1,0 +1,122 @@
+//! Lines that a provider has throttled for all protocols.
+
+use std::sync::MutexGuard;
+use std::time::Duration;
+
+use vesna_link::Transport::{Tcp, Udp};
+
+use crate::network::pipe::Pipe;
+use crate::network::{End, Line, Network};
+use crate::{CLEAN_LINE, assert_connected};
+
+const STEP_S: f64 = 0.05;
+
+/// Returns the direction from node 0 of each TCP connection.
+fn iter_pipes(network: &Network) -> impl Iterator<Item = MutexGuard<'_, Pipe>> {
+    (network.tcp_connections.iter())
+        .map(|connection| connection.pipes[usize::from(connection.dialer != 0)].lock().unwrap())
+}
+
+fn count_tcp_bytes(network: &Network) -> usize {
+    iter_pipes(network).map(|pipe| pipe.count_delivered_bytes()).sum()
+}
+
+/// Returns a link on which node 0 sends bulk through a policer of `udp_rate` bytes per second.
+/// Node 0 is the inviter if `is_inviter` is set, and its friend is behind a NAT if `has_nat` is.
+fn start_policed_transfer(udp_rate: f64, is_inviter: bool, has_nat: bool) -> (Network, [End; 2]) {
+    let mut network = Network::new(19, &[CLEAN_LINE; 2]);
+    network.nodes.iter_mut().for_each(|node| node.socket.has_tcp = true);
+    network.nodes[1].nat_mappings = has_nat.then(Vec::new);
+    let mut ends = network.add_friendship(usize::from(!is_inviter), usize::from(is_inviter));
+    ends.sort_by_key(|end| end.node);
+    network.run_for(3.0);
+    network.policed_rate = Some(udp_rate);
+    network.get_friend(ends[0]).bulk_count = 2000;
+    (network, ends)
+}
+
+/// Lets `duration_s` pass, in which node 0's TCP passes a token bucket of `rate` and one second.
+fn run_with_policed_tcp(network: &mut Network, rate: f64, duration_s: f64) {
+    let mut balance = rate;
+    for _ in 0..(duration_s / STEP_S) as usize {
+        let start_len = count_tcp_bytes(network);
+        network.run_for(STEP_S);
+        balance = (balance + rate * STEP_S).min(rate);
+        balance -= (count_tcp_bytes(network) - start_len) as f64;
+        iter_pipes(network).for_each(|mut pipe| pipe.read_budget = Some(balance as usize));
+    }
+}
+
+#[test]
+fn trial_of_tcp_does_not_interrupt_a_policed_link() {
+    for udp_rate in [8e3, 16e3, 32e3, 64e3] {
+        for (is_inviter, has_nat) in [(true, true), (true, false), (false, true), (false, false)] {
+            let case = format!("{udp_rate} B/s, is_inviter {is_inviter}, has_nat {has_nat}");
+            let (mut network, ends) = start_policed_transfer(udp_rate, is_inviter, has_nat);
+            run_with_policed_tcp(&mut network, udp_rate, 240.0);
+            let received_len = network.get_friend(ends[1]).received_bulk_len as f64;
+            assert!(received_len > 0.8 * 240.0 * udp_rate, "{received_len} bytes at {case}");
+            // Both ends may dial for each of the two trials.
+            let connection_count = network.tcp_connections.len();
+            assert!((2..=6).contains(&connection_count), "{connection_count} dials at {case}");
+            for end in ends {
+                let status = network.nodes[end.node].links.get_status(end.link).unwrap();
+                assert_eq!((status.transport, status.is_filtered), (Some(Udp), false), "{case}");
+                assert_eq!(network.get_friend(end).up_count, 1, "{case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn link_moves_to_tcp_that_is_three_times_as_fast() {
+    for (udp_rate, is_inviter) in [(16e3, true), (16e3, false), (50e3, true), (50e3, false)] {
+        let (mut network, ends) = start_policed_transfer(udp_rate, is_inviter, false);
+        let has_moved = (0..50).any(|_| {
+            run_with_policed_tcp(&mut network, 3.0 * udp_rate, 4.0);
+            network.nodes[0].links.get_status(ends[0].link).unwrap().transport == Some(Tcp)
+        });
+        assert!(has_moved, "{udp_rate} B/s, is_inviter {is_inviter}");
+    }
+}
+
+#[test]
+fn line_of_64_kbit_is_not_overloaded() {
+    // The seed, the slow node, its rate in kbit/s and its buffer in milliseconds.
+    let cases = [
+        (20, 0, 64.0, 1000.0),
+        (21, 0, 64.0, 400.0),
+        (22, 0, 64.0, 3000.0),
+        (23, 0, 96.0, 1000.0),
+        (24, 0, 48.0, 1000.0),
+        (25, 1, 64.0, 1000.0),
+    ];
+    for case @ (seed, slow_node, kbit, buffer_ms) in cases {
+        let mut lines = [CLEAN_LINE; 2];
+        lines[slow_node] = Line::new([kbit / 1e3, kbit / 1e3, 30.0, 0.0, 0.0, buffer_ms]);
+        let mut network = Network::new(seed, &lines);
+        let ends = network.add_friendship(0, 1);
+        network.run_for(if kbit < 64.0 { 10.0 } else { 3.0 });
+        assert_connected(&mut network, ends);
+        network.get_friend(ends[0]).bulk_count = 1000;
+        let start_bytes = network.nodes[0].links.get_stats().sent_bytes;
+        network.run_for(90.0);
+        let sent_bytes = network.nodes[0].links.get_stats().sent_bytes - start_bytes;
+        assert!(sent_bytes as f64 <= 91.0 * 125.0 * kbit, "{sent_bytes} bytes sent in {case:?}");
+        let received_len = network.get_friend(ends[1]).received_bulk_len as f64;
+        assert!(received_len > 0.75 * 90.0 * 125.0 * kbit, "{received_len} bytes in {case:?}");
+    }
+}
+
+#[test]
+fn long_round_trip_is_reported() {
+    let line = Line { delay_ms: 300.0, ..CLEAN_LINE };
+    let mut network = Network::new(26, &[line; 2]);
+    let ends = network.add_friendship(0, 1);
+    network.run_for(15.0);
+    for end in ends {
+        let round_trip = network.get_friend(end).round_trip;
+        let expected = Duration::from_millis(1100)..Duration::from_millis(1500);
+        assert!(expected.contains(&round_trip), "{round_trip:?}");
+    }
+}
