@@ -6,6 +6,7 @@
 
 #![expect(clippy::unwrap_used, reason = "the helpers are test code too")]
 
+mod backlog;
 mod batches;
 mod breaks;
 mod completeness;

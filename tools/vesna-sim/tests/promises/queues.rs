@@ -194,8 +194,7 @@ fn known_issue_large_batch_from_one_holder_stalls_without_a_break() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: shed circuits take much of a slow downlink")]
-fn known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes() {
+fn large_batch_on_a_slow_downlink_receives_at_most_1_25_times_its_bytes() {
     check_seeds(1, |rng| {
         let mut scenario = build_chain(rng, 2, 1);
         scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
@@ -212,7 +211,7 @@ fn known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes
         let search_bytes = 1300 * get_stats(&network, 0).own_locator_count;
         assert!(verified_bytes > 0);
         let ratio = (received_bytes.unwrap() - search_bytes) as f64 / verified_bytes as f64;
-        assert!(ratio <= 1.25, "known issue: shed circuits take much of a slow downlink: {ratio}");
+        assert!(ratio <= 1.25, "{ratio}");
     });
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::download::{
     CircuitTable, Download, DownloadKey, LocatorLoad, Owner, Source, TURN_INTERVAL,
-    defer_slow_downloads, rotate_circuits,
+    defer_slow_downloads, rotate_circuits, serve_backlog,
 };
 use super::download_set::{DownloadSet, SHORTLIST_LEN};
 use super::hit_cache::HitCache;
@@ -274,8 +274,10 @@ impl DownloadTable {
             }
         }
         for key @ (owner, hash) in verified_keys {
-            let content =
-                self.downloads.get_mut(&key).map(|done| std::mem::take(&mut done.content).into());
+            let content = self.downloads.get_mut(&key).map(|done| {
+                self.table.backlog.record_completion(done);
+                std::mem::take(&mut done.content).into()
+            });
             let mut sources = self.remove(context, key);
             // The tickets for a collection open its files.
             sources.retain(|source| {
@@ -323,10 +325,13 @@ impl DownloadTable {
     /// Decides which downloads run until the next turns.
     fn grant_turns(&mut self, context: &mut Context<'_>) {
         self.rotate_at = context.now + TURN_INTERVAL;
-        for key in rotate_circuits(context, &mut self.table, self.downloads.iter_all()) {
+        let (table, downloads) = (&mut self.table, &mut self.downloads);
+        let mut keys = rotate_circuits(context, table, downloads.iter_all());
+        let precedence = defer_slow_downloads(context.now, table, downloads.iter_polled());
+        keys.extend(serve_backlog(context, table, downloads.iter_all(), precedence));
+        for key in keys {
             self.downloads.unpark(&key);
         }
-        defer_slow_downloads(context.now, self.downloads.iter_polled());
         let waiting = self.downloads.iter_all().filter(|download| download.is_waiting_for_holder());
         self.waiting_count = waiting.count();
     }

@@ -156,6 +156,10 @@ impl Circuit {
         self.controller.get_allowance(context.now, self.pending.len(), context.tuning)
     }
 
+    pub(super) fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     pub(super) fn is_pending(&self, index: u32) -> bool {
         self.pending.iter().any(|pending| pending.index == index)
     }

@@ -6,35 +6,73 @@
 
 use std::time::Duration;
 
-use super::selection::MIN_EXTRA_RATE;
-use super::{Download, Owner};
-use crate::Time;
+use super::selection::{MIN_EXTRA_RATE, RATE_PER_CIRCUIT};
+use super::{CircuitTable, Download};
+use crate::{BreakReason, Time};
 
 /// The slow downloads that run at a time. One that is being played counts as all of them.
-const MAX_SLOW_COUNT: usize = 4;
+pub(super) const MAX_SLOW_COUNT: usize = 4;
 
 /// With the timeout for its next chunk, a download advances or reports a break within 30 s.
 const PAUSE: Duration = Duration::from_secs(15);
 
-/// Defers the slow downloads that older slow ones precede, and ends the pauses of the others.
+/// Fair queues give the downloads on a stream's bottleneck at most its rate. This factor allows for
+/// the error of both measurements.
+const STREAM_RATE_FACTOR: f64 = 1.5;
+
+/// The rate, in chunks per second, from which a stream defers no download: 4 Mbit/s.
+const AMPLE_STREAM_RATE: f64 = 32.0;
+
+/// What the slow downloads give way to.
+#[derive(Clone, Copy)]
+pub(in super::super) enum Precedence {
+    /// The oldest of them.
+    Age,
+    /// A stream with `rate`, in chunks per second.
+    Stream { rate: f64 },
+}
+
+impl Precedence {
+    /// Returns the rate below which a download is slow.
+    pub(super) fn get_slow_rate(self) -> f64 {
+        match self {
+            Self::Age => MIN_EXTRA_RATE,
+            Self::Stream { rate } => MIN_EXTRA_RATE.max(STREAM_RATE_FACTOR * rate),
+        }
+    }
+}
+
+/// Defers the slow downloads that older slow ones or a stream precede, and ends the pauses of the
+/// others.
 pub(in super::super) fn defer_slow_downloads<'a>(
     now: Time,
+    table: &mut CircuitTable,
     downloads: impl Iterator<Item = &'a mut Download>,
-) {
-    let mut slow = Vec::from_iter(downloads.filter(|download| download.is_slow(now)));
-    slow.sort_by_key(|download| download.serial);
-    let is_stream_slow = slow.iter().any(|download| download.is_streamed());
+) -> Precedence {
+    let mut downloads = Vec::from_iter(downloads.filter(|download| download.is_deferrable()));
+    let is_overloaded = table.backlog.is_active() || table.deferred_count > 0;
+    // A stream that has become fast by deferring the others must go on deferring them.
+    let max_stream_rate = if is_overloaded { AMPLE_STREAM_RATE } else { MIN_EXTRA_RATE };
+    let stream_rates = downloads.iter().filter_map(|it| it.find_stream_rate(now, is_overloaded));
+    let stream_rate = stream_rates.filter(|&rate| rate < max_stream_rate).reduce(f64::max);
+    let precedence = stream_rate.map_or(Precedence::Age, |rate| Precedence::Stream { rate });
+    let slow_rate = precedence.get_slow_rate();
+
+    downloads.sort_by_key(|download| download.serial);
     let mut running_count = 0;
-    for download in slow {
-        if download.is_streamed() || (running_count < MAX_SLOW_COUNT && !is_stream_slow) {
+    for download in downloads.iter_mut().filter(|download| download.is_slower_than(now, slow_rate))
+    {
+        if download.is_streamed() || (running_count < MAX_SLOW_COUNT && stream_rate.is_none()) {
             // A download whose requests have timed out uses no capacity, and so defers no other.
-            let is_stalled = download.circuits.iter().all(|it| it.controller.is_stalled());
-            running_count += usize::from(!is_stalled);
+            running_count += usize::from(!download.is_stalled());
             download.end_deferral(now);
         } else if download.advanced_at > download.deferred_until {
             download.deferred_until = now + PAUSE;
         }
     }
+    let deferred = downloads.iter().filter(|download| download.is_deferred(now));
+    table.deferred_count = deferred.map(|download| download.circuits.len()).sum();
+    precedence
 }
 
 impl Download {
@@ -51,13 +89,30 @@ impl Download {
         self.advanced_at.max(self.deferred_until)
     }
 
-    /// Returns whether the circuits have shown their rate, and neither have nor expect a useful one.
-    fn is_slow(&self, now: Time) -> bool {
-        let rates = self.circuits.iter().map(|circuit| circuit.controller.get_attainable_rate());
-        self.owner == Owner::User
-            && !self.is_background
-            && self.count_proven_circuits() > 0
+    /// Returns whether the circuits have shown their rate, and neither have nor expect `rate`.
+    fn is_slower_than(&self, now: Time, rate: f64) -> bool {
+        self.count_proven_circuits() > 0
             && !self.has_new_circuit(now)
-            && rates.sum::<f64>() < MIN_EXTRA_RATE
+            && self.get_attainable_rate() < rate
+    }
+
+    /// Returns whether all requests have timed out, or there is no circuit.
+    pub(super) fn is_stalled(&self) -> bool {
+        self.circuits.iter().all(|circuit| circuit.controller.is_stalled())
+    }
+
+    /// Returns the rate of a stream that other downloads may be keeping from more.
+    ///
+    /// Those do not cause a missing holder or a silent route. If they have overloaded a route, they
+    /// give way before the stream's own circuit has shown that.
+    fn find_stream_rate(&self, now: Time, is_overloaded: bool) -> Option<f64> {
+        let is_shown = self.count_proven_circuits() > 0 && !self.has_new_circuit(now);
+        let is_congested = self.last_break == Some(BreakReason::Congested);
+        let is_competing = match is_overloaded {
+            true => !self.is_stalled() || is_congested,
+            false => !self.is_stalled() && is_shown,
+        };
+        let min_rate = if is_shown { 0.0 } else { RATE_PER_CIRCUIT };
+        (self.is_streamed() && is_competing).then(|| self.get_delivered_rate().max(min_rate))
     }
 }

@@ -8,6 +8,7 @@ use self::batch_member::Borrowing;
 use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
+use self::turns::TurnKind;
 use super::locator_budget::Answer;
 use crate::download_options::Resume;
 use crate::endpoint::Context;
@@ -20,6 +21,7 @@ use crate::{
     StallReason, Time, WriteError,
 };
 
+mod backlog;
 mod batch;
 mod batch_member;
 mod channel;
@@ -39,6 +41,7 @@ mod table;
 mod turns;
 
 pub(super) use self::loan::BatchId;
+pub(super) use backlog::serve_backlog;
 pub(super) use deferral::defer_slow_downloads;
 pub(super) use discovery::LocatorLoad;
 pub(crate) use source::Source;
@@ -121,6 +124,12 @@ pub(super) struct Download {
     deferred_until: Time,
     /// The end of the last turn that the download was granted while it was queued.
     turn_end: Time,
+    turn_kind: TurnKind,
+    /// The last turns in a row from the backlog that brought no chunk.
+    failed_turn_count: u8,
+    /// Whether the newest chunk has waited in a queue on its route.
+    was_chunk_queued: bool,
+    started_at: Time,
     /// The reason if the node lacks the means for a circuit, or no holder answers.
     stall_reason: Option<StallReason>,
 }
@@ -158,6 +167,10 @@ impl Download {
             paused_until: context.now,
             deferred_until: Time::ZERO,
             turn_end: Time::ZERO,
+            turn_kind: TurnKind::Exemption,
+            failed_turn_count: 0,
+            was_chunk_queued: false,
+            started_at: context.now,
             stall_reason: None,
         }
     }
@@ -239,8 +252,10 @@ impl Download {
         }
         self.check_timers(context, table);
         let mut locator = None;
+        let is_waiting = self.is_in_backlog(now, table) && !self.can_search_from_backlog(now);
         self.stall_reason = table
             .find_stall_reason(context, self.has_turn(now))
+            .or(is_waiting.then_some(StallReason::Queued))
             .filter(|_| self.circuits.is_empty());
         let state = (self.stall_reason.is_none() && now >= self.paused_until)
             .then(|| self.update_routes(context, table, load))
@@ -367,7 +382,10 @@ impl Download {
 
     /// Returns whether the download only waits for a circuit or a locator, and has no turn.
     pub(super) fn is_idle(&self, now: Time) -> bool {
-        self.circuits.is_empty() && !self.has_turn(now) && !self.is_complete()
+        self.circuits.is_empty()
+            && now >= self.turn_end
+            && !self.is_streamed()
+            && !self.is_complete()
     }
 
     fn is_complete(&self) -> bool {
@@ -552,6 +570,11 @@ impl Download {
     fn get_delivered_rate(&self) -> f64 {
         let proven = self.circuits.iter().filter(|circuit| circuit.is_proven);
         proven.map(|circuit| circuit.controller.get_rate()).sum()
+    }
+
+    /// Returns the rate of all circuits, with what their routes have to spare.
+    fn get_attainable_rate(&self) -> f64 {
+        self.circuits.iter().map(|circuit| circuit.controller.get_attainable_rate()).sum()
     }
 
     /// Returns the rate of the circuits that have delivered or may still do so.

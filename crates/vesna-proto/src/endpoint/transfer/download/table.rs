@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::backlog::Backlog;
 use super::batch::Batches;
 use super::channel::Channel;
 use super::{DownloadKey, Owner};
@@ -38,6 +39,9 @@ const OPEN_SHARE: f64 = 0.12;
 
 pub(crate) struct CircuitTable {
     pub(crate) batches: Batches,
+    pub(crate) backlog: Backlog,
+    /// The open circuits that deferred downloads had at the last turns.
+    pub(super) deferred_count: usize,
     open: BTreeMap<Label, DownloadKey>,
     /// The first circuits of new downloads, oldest first: when each opened, and its chunks.
     starts: VecDeque<(Time, Label, u32)>,
@@ -55,6 +59,8 @@ impl CircuitTable {
     pub(crate) fn new() -> Self {
         Self {
             batches: Batches::default(),
+            backlog: Backlog::default(),
+            deferred_count: 0,
             open: BTreeMap::new(),
             starts: VecDeque::new(),
             starting_chunk_count: 0,
@@ -175,8 +181,11 @@ impl CircuitTable {
         self.open.len().saturating_sub(get_circuit_limit(context))
     }
 
+    /// Returns whether a download may add a circuit. Half of the limit is left to first circuits,
+    /// but the downloads that are to finish first need not wait for the deferred ones.
     pub(super) fn can_open_extra_circuit(&self, context: &Context<'_>) -> bool {
-        self.open.len() < get_circuit_limit(context) / 2
+        let (count, limit) = (self.open.len(), get_circuit_limit(context));
+        count < limit && count.saturating_sub(self.deferred_count) < limit / 2
     }
 }
 

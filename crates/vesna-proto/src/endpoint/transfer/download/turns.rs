@@ -16,7 +16,7 @@ pub(crate) const TURN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The time in which a download must find a source and open a circuit, and the age of the circuit
 /// from which it may have to give way.
-const TURN_DURATION: Duration = Duration::from_secs(8);
+pub(super) const TURN_DURATION: Duration = Duration::from_secs(8);
 
 /// The turn of a download whose circuit has failed after a chunk, in which it awaits a restart.
 const RECOVERY_TURN_DURATION: Duration = Duration::from_secs(120);
@@ -34,6 +34,19 @@ const FAST_RATE_FACTOR: f64 = 2.0;
 /// A circuit that has been silent for longer may be broken, and is left to its timeout.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 
+/// What a turn allows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TurnKind {
+    /// A circuit beyond the node's limits.
+    Exemption,
+    /// The same for one of the oldest downloads of the [backlog](super::backlog), and for one whose
+    /// hit promises speed. The outcome decides how many follow.
+    Start,
+    Probe,
+    /// A locator for a download of the backlog, whose hits show the capacity of its routes.
+    Search,
+}
+
 /// Grants the next turns, and closes the circuits that earlier ones have added beyond the limit.
 ///
 /// Returns the downloads that have got a turn.
@@ -46,7 +59,9 @@ pub(in super::super) fn rotate_circuits<'a>(
     let (mut queued, mut running): (Vec<_>, Vec<_>) =
         downloads.partition(|download| download.circuits.is_empty());
     queued.retain(|download| {
-        !download.has_turn(now) && download.get_status().stall == Some(StallReason::Queued)
+        !download.has_turn(now)
+            && !download.is_in_backlog(now, table)
+            && download.get_status().stall == Some(StallReason::Queued)
     });
     if queued.is_empty() {
         return Vec::new();
@@ -89,14 +104,14 @@ pub(in super::super) fn rotate_circuits<'a>(
 
 impl Download {
     pub(super) fn has_turn(&self, now: Time) -> bool {
-        now < self.turn_end || self.is_streamed()
+        (now < self.turn_end && self.turn_kind != TurnKind::Search) || self.is_streamed()
     }
 
     /// Grants a turn if the circuit at `index`, which has failed, delivered a chunk. A queued download
     /// takes its slot, and this one would otherwise wait for the turns of all others.
     pub(super) fn grant_recovery_turn(&mut self, now: Time, index: usize) {
         if self.circuits[index].is_proven {
-            self.turn_end = now + RECOVERY_TURN_DURATION;
+            (self.turn_kind, self.turn_end) = (TurnKind::Exemption, now + RECOVERY_TURN_DURATION);
         }
     }
 
@@ -105,7 +120,7 @@ impl Download {
         self.circuits.iter().any(|circuit| now - circuit.opened_at < TURN_DURATION)
     }
 
-    fn can_give_way(&self, now: Time) -> bool {
+    pub(super) fn can_give_way(&self, now: Time) -> bool {
         !self.has_new_circuit(now)
             && self.circuits.iter().all(|circuit| {
                 circuit
