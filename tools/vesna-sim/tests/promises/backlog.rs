@@ -162,6 +162,19 @@ fn slow_line_carries_verified_bytes_under_any_number_of_downloads() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a backlog wastes part of a very slow line")]
+fn known_issue_large_batch_on_256_kbit_receives_over_1_15_times_its_bytes() {
+    check_seeds(1, |rng| {
+        let groups = [(100, 1_000_000, &[SLOW_HOLDER][..])];
+        let scenario = build_line(rng, (Bottleneck::Downlink, 256.0), &groups);
+        let mut backlog = Backlog::start(rng, &scenario, 100);
+        backlog.network.run_for(to_duration(30.0));
+        let ratio = backlog.measure(0..100, 210.0).received_ratio;
+        assert!(ratio <= 1.15, "known issue: a backlog wastes part of a very slow line: {ratio}");
+    });
+}
+
+#[test]
 fn waiting_downloads_cause_no_break_and_few_locators() {
     check_seeds(3, |rng| {
         let mut backlog = start_beside_backlog(rng, (0, 0, &[]));
