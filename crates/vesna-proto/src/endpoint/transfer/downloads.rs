@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::download::{
-    CircuitTable, Download, DownloadKey, LocatorLoad, Owner, Source, TURN_INTERVAL,
+    Backlog, CircuitTable, Download, DownloadKey, LocatorLoad, Owner, Source, TURN_INTERVAL,
     defer_slow_downloads, rotate_circuits, serve_backlog,
 };
 use super::download_set::{DownloadSet, SHORTLIST_LEN};
@@ -24,6 +24,7 @@ pub(crate) struct DownloadTable {
     verified_copies: Vec<ContentHash>,
     searched_copies: Vec<ContentHash>,
     table: CircuitTable,
+    backlog: Backlog,
     locator_budget: LocatorBudget,
     hit_cache: HitCache,
     poll_at: Option<Time>,
@@ -41,6 +42,7 @@ impl DownloadTable {
             verified_copies: Vec::new(),
             searched_copies: Vec::new(),
             table: CircuitTable::new(),
+            backlog: Backlog::default(),
             locator_budget: LocatorBudget::new(),
             hit_cache: HitCache::default(),
             poll_at: None,
@@ -275,7 +277,7 @@ impl DownloadTable {
         }
         for key @ (owner, hash) in verified_keys {
             let content = self.downloads.get_mut(&key).map(|done| {
-                self.table.backlog.record_completion(done);
+                self.backlog.record_completion(done);
                 std::mem::take(&mut done.content).into()
             });
             let mut sources = self.remove(context, key);
@@ -328,7 +330,13 @@ impl DownloadTable {
         let (table, downloads) = (&mut self.table, &mut self.downloads);
         let mut keys = rotate_circuits(context, table, downloads.iter_all());
         let precedence = defer_slow_downloads(context.now, table, downloads.iter_polled());
-        keys.extend(serve_backlog(context, table, downloads.iter_all(), precedence));
+        keys.extend(serve_backlog(
+            context,
+            table,
+            &mut self.backlog,
+            downloads.iter_all(),
+            precedence,
+        ));
         for key in keys {
             self.downloads.unpark(&key);
         }

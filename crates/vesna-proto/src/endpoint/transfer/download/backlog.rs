@@ -88,10 +88,6 @@ enum Load {
 }
 
 impl Backlog {
-    pub(super) fn is_active(&self) -> bool {
-        self.state.is_some()
-    }
-
     /// Lets a download that has completed within its turn earn a further one, so that short files
     /// fill the line too.
     pub(crate) fn record_completion(&mut self, download: &Download) {
@@ -201,15 +197,17 @@ impl Windows {
 pub(in super::super) fn serve_backlog<'a>(
     context: &mut Context<'_>,
     table: &mut CircuitTable,
+    backlog: &mut Backlog,
     downloads: impl Iterator<Item = &'a mut Download>,
     precedence: Precedence,
 ) -> Vec<DownloadKey> {
     let (now, slow_rate) = (context.now, precedence.get_slow_rate());
     let is_stream_first = matches!(precedence, Precedence::Stream { .. });
     let mut downloads = Vec::from_iter(downloads.filter(|it| it.is_deferrable()));
-    table.backlog.update_state(now, &downloads, is_stream_first);
-    let capacity = table.backlog.capacity;
-    let Some(windows) = &mut table.backlog.state else {
+    backlog.update_state(now, &downloads, is_stream_first);
+    table.has_backlog = backlog.state.is_some();
+    let capacity = backlog.capacity;
+    let Some(windows) = &mut backlog.state else {
         downloads.iter_mut().for_each(|download| download.turn_kind = TurnKind::Exemption);
         return Vec::new();
     };
@@ -314,7 +312,7 @@ impl Download {
 
     /// Returns whether the download needs a turn for its first circuit, and has none.
     pub(super) fn is_in_backlog(&self, now: Time, table: &CircuitTable) -> bool {
-        table.backlog.is_active() && self.is_deferrable() && !self.has_turn(now)
+        table.has_backlog && self.is_deferrable() && !self.has_turn(now)
     }
 
     /// Returns whether the download may search although it is in the backlog.

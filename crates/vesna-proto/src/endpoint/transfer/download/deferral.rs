@@ -50,7 +50,7 @@ pub(in super::super) fn defer_slow_downloads<'a>(
     downloads: impl Iterator<Item = &'a mut Download>,
 ) -> Precedence {
     let mut downloads = Vec::from_iter(downloads.filter(|download| download.is_deferrable()));
-    let is_overloaded = table.backlog.is_active() || table.deferred_count > 0;
+    let is_overloaded = table.has_backlog || table.deferred_count > 0;
     // A stream that has become fast by deferring the others must go on deferring them.
     let max_stream_rate = if is_overloaded { AMPLE_STREAM_RATE } else { MIN_EXTRA_RATE };
     let stream_rates = downloads.iter().filter_map(|it| it.find_stream_rate(now, is_overloaded));

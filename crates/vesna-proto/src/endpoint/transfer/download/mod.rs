@@ -41,7 +41,7 @@ mod table;
 mod turns;
 
 pub(super) use self::loan::BatchId;
-pub(super) use backlog::serve_backlog;
+pub(super) use backlog::{Backlog, serve_backlog};
 pub(super) use deferral::defer_slow_downloads;
 pub(super) use discovery::LocatorLoad;
 pub(crate) use source::Source;

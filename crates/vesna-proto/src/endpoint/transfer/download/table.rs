@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::backlog::Backlog;
 use super::batch::Batches;
 use super::channel::Channel;
 use super::{DownloadKey, Owner};
@@ -39,7 +38,8 @@ const OPEN_SHARE: f64 = 0.12;
 
 pub(crate) struct CircuitTable {
     pub(crate) batches: Batches,
-    pub(crate) backlog: Backlog,
+    /// Whether the user's downloads need a turn for their first circuit. See [`super::backlog`].
+    pub(super) has_backlog: bool,
     /// The open circuits that deferred downloads had at the last turns.
     pub(super) deferred_count: usize,
     open: BTreeMap<Label, DownloadKey>,
@@ -59,7 +59,7 @@ impl CircuitTable {
     pub(crate) fn new() -> Self {
         Self {
             batches: Batches::default(),
-            backlog: Backlog::default(),
+            has_backlog: false,
             deferred_count: 0,
             open: BTreeMap::new(),
             starts: VecDeque::new(),
