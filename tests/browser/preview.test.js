@@ -101,6 +101,21 @@ test("a flagged file that is unchecked again stays out, whatever the option says
   assert.deepEqual(await listOfferedNames(), expected);
 });
 
+test("a scheduled episode that is checked and unchecked again keeps its time", async () => {
+  const directory = join(node.homeDirectory, "Radio");
+  writeRecording("first.wav", createWave(1, 500));
+  await node.runCommand("share", "add", directory);
+  writeRecording("later.wav", createWave(1, 600));
+  const time = `${new Date(Date.now() + 72 * 3600 * 1000).toISOString().slice(0, 10)} 12:00`;
+  await node.runCommand("publish", join(directory, "later.wav"), "--at", time, "--title", "News");
+  await openPreview();
+  await dialog.getByLabel("Share later.wav").click();
+  await dialog.getByLabel("Share later.wav").uncheck();
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav", "first.wav", "memo.wav"]);
+  assert.equal((await node.sendRequest("GET", "publications")).publications.length, 1);
+});
+
 test("nothing can be unchecked while the node reads the share", async () => {
   await openPreview();
   const routes = [];

@@ -8,6 +8,9 @@ import { compareNames } from "../../lib/format.js";
 /** In the order of their gravity. Nearly every file names its encoder, so that is no warning. */
 const WARNING_KINDS = ["location", "comment", "owner", "picture", "unchecked"];
 
+/** No option overrides these reasons, and an exclusion would withdraw what the path stands for. */
+const PROTECTED_REASONS = ["scheduled", "changed"];
+
 /** The number of ranks that the accepted files have, and as many the offered ones. */
 const GROUP_RANK_COUNT = WARNING_KINDS.length + 2;
 
@@ -50,6 +53,8 @@ export class Selection {
   /** Whether the node offers one of `items` already. */
   hasOfferedFiles = false;
 
+  /** Those of `includedPaths` that had one of `PROTECTED_REASONS`. @type {Set<string>} */
+  #protectedPaths = new Set();
   /** The copy groups that have an unchecked file. The node offers none of such a group. @type {Set<number>} */
   #excludedGroups = new Set();
   /** The index of the copy group of each path that has one. @type {Map<string, number>} */
@@ -168,11 +173,12 @@ export class Selection {
     if (isChecked) {
       excludedPaths.delete(path);
       if (reason) this.includedPaths.add(path);
+      if (reason && PROTECTED_REASONS.includes(reason)) this.#protectedPaths.add(path);
       this.#recordExclusions();
       return Boolean(reason);
     }
     // An option may make the node accept a file that is not included, so it is excluded too.
-    excludedPaths.add(path);
+    if (!this.#protectedPaths.delete(path)) excludedPaths.add(path);
     this.#recordExclusions();
     return this.includedPaths.delete(path);
   }
