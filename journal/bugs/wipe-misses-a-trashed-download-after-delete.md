@@ -1,4 +1,4 @@
-# The wipe misses a trashed download after Delete (open)
+# The wipe misses a trashed download after Delete
 
 **Found by** an independent test of the fixes after 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Only the wipe looks into the trash, and Delete erases the record that it needs.
 
-**Fix.** None yet.
+**Fix.** Delete searches the trash once for the missing downloads of its command, and keeps the nameless tombstone of each one that is there. Deleting that file instead was rejected, since the plan has not shown it.
 
-**Test.** `tests/known-issues/wipe_misses_a_trashed_download_after_delete.py`, expected to fail.
+**Cost.** That tombstone stays for up to 90 days after the trash is emptied, and a wipe in that time reports one download as not found.
+
+**Test.** `wipe::wipe_finds_a_trashed_download_whose_row_was_deleted`.

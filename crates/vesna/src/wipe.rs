@@ -1,5 +1,6 @@
 //! The steps of a wipe that the command and the API share. Both destroy the keys first.
 
+mod disk_job;
 mod downloads;
 
 use std::fs;

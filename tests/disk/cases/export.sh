@@ -131,3 +131,29 @@ test_stick_that_hangs_blocks_no_other_download_and_no_wipe() {
     $is_completed || fail "the other download waits for the stick"
     [[ -z $remaining_names ]] || fail "the wipe has left $remaining_names"
 }
+
+test_stick_that_hangs_keeps_the_wipe_from_no_download_on_another_disk() {
+    mkdir stick
+    create_downloader listener
+    truncate --size 100M stick.image && mkfs.exfat stick.image >/dev/null
+    local device driver_pid is_deleted=false
+    device=$(losetup --find --show stick.image)
+    mount.exfat-fuse -d "$device" stick >/dev/null 2>&1 &
+    driver_pid=$!
+    wait_until mountpoint --quiet stick
+    losetup --detach "$device"
+    run_quietly listener get "$hash" --output stick/a.ogg || fail "get: $(<output)"
+    run_quietly listener get "$hash" --output b.ogg || fail "get: $(<output)"
+    # A process that waits for a suspended driver cannot be killed, so nothing may exit here.
+    kill -STOP $driver_pid
+    # The kernel caches a file's attributes for a second.
+    sleep 3
+    curl --silent --noproxy '*' --max-time 100 --data '{"delete_downloads":true}' --output report \
+        --header "Authorization: Bearer $(grep -oP '"token":"\K\w+' listener/data/api.json)" \
+        "http://$(grep -oP '"address":"\K[^"]+' listener/data/api.json)/api/wipe" || true
+    [[ -e b.ogg ]] || is_deleted=true
+    kill -CONT $driver_pid
+    umount --lazy stick
+    $is_deleted || fail "the download on the healthy disk remains"
+    grep --quiet 'stick/a.ogg","reason":"download_disk_absent' report || fail "the report is $(<report)"
+}

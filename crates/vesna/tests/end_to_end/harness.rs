@@ -190,6 +190,7 @@ impl TestNode {
         let mut command = build_binary_command();
         command.args(["--data-dir", "data"]).args(arguments);
         command.current_dir(&self.home).env("HOME", &self.home).env_remove("XDG_CONFIG_HOME");
+        command.env_remove("XDG_DATA_HOME");
         command
     }
 

@@ -269,6 +269,24 @@ fn wipe_deletes_a_download_in_the_trash_and_keeps_a_copy_there() {
 }
 
 #[test]
+fn wipe_finds_a_trashed_download_whose_row_was_deleted() {
+    let [node, holder] = start_line();
+    for name in ["trashed.mp3", "deleted.mp3"] {
+        download_file(&node, &holder, name);
+    }
+    let trashed_path = node.resolve_path(".local/share/Trash/files/trashed.mp3");
+    fs::create_dir_all(trashed_path.parent().unwrap()).unwrap();
+    fs::rename(node.resolve_path("saved/trashed.mp3"), &trashed_path).unwrap();
+    fs::remove_file(node.resolve_path("saved/deleted.mp3")).unwrap();
+    for download in node.query_json(&["download", "list"]) {
+        node.expect_success(&["download", "delete", &download["id"].to_string()]);
+    }
+    assert!(trashed_path.exists());
+    node.expect_success(&WIPE);
+    assert!(!trashed_path.exists());
+}
+
+#[test]
 #[should_panic(expected = "known issue: the download remains")]
 fn known_issue_wipe_during_the_start_of_an_encrypted_node_deletes_no_download() {
     let (node, _) = create_node_with_passphrase_pipe();

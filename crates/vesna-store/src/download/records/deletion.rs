@@ -14,6 +14,7 @@ use vesna_proto::ContentHash;
 
 use super::record::resolve_parent;
 use super::state::{Edit, TrackedRecord};
+use super::trash::find_trashed_files;
 use super::{DayCount, DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
 use crate::error::IoResultExt;
 use crate::{Changeset, Error, platform};
@@ -26,6 +27,8 @@ pub(in crate::download) struct UnstoredRemoval {
     erased: Option<(PathBuf, Box<TrackedRecord>)>,
     /// The canonical paths whose entries the library must erase.
     library_paths: Vec<PathBuf>,
+    /// The tombstone of a download that was gone. The wipe needs it if the file is in a trash.
+    missing: Option<Box<Tombstone>>,
 }
 
 impl DownloadRecord {
@@ -130,8 +133,11 @@ impl DownloadRecords {
         library_paths.extend((record.origin != DownloadOrigin::Found).then_some(canonical_path));
         library_paths.iter().for_each(|path| self.library.report_deleted_file(path));
         self.library.delete_tree_if_unused(hash);
+        let missing = Tombstone::from_record(self.state.read().key, path, record)
+            .filter(|_| !has_file && entry.presence != Presence::DiskAbsent)
+            .map(Box::new);
         let erased = Some((path.to_owned(), Box::new(entry)));
-        Ok(UnstoredRemoval { edits: edits.into(), erased, library_paths })
+        Ok(UnstoredRemoval { edits: edits.into(), erased, library_paths, missing })
     }
 
     /// Flushes each directory of `removals` once, stores them in one transaction, and returns the
@@ -148,10 +154,17 @@ impl DownloadRecords {
                 flush_results.entry(directory).or_insert_with(flush).clone()
             })
         }));
+        let missing = removals.iter().filter_map(|removal| removal.missing.as_deref());
+        let trashed = find_trashed_files(missing, || self.is_stopping());
+        let trashed_edits = Vec::from_iter(
+            (trashed.iter().flat_map(|found| &found.tombstones))
+                .map(|&tombstone| Edit::PutTombstone(tombstone.clone(), DayCount::new(0))),
+        );
         let writer = self.writer.write();
+        self.apply_edits(trashed_edits.clone());
         let state = self.state.read();
         let flushed = removals.iter().zip(&results).filter(|(_, result)| result.is_ok());
-        let edits = flushed.flat_map(|(removal, _)| &removal.edits);
+        let edits = flushed.flat_map(|(removal, _)| &removal.edits).chain(&trashed_edits);
         // Another download may have taken a path since its deletion, and has stored its own row.
         let mut changes = Changeset::default();
         for edit in edits.filter(|edit| !state.is_superseded(edit)) {

@@ -1,6 +1,6 @@
 //! The records apart from their node: for the wipe, which destroys that first, and for a backup.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -107,11 +107,48 @@ impl DownloadInventory {
         self.files.is_empty() && self.tombstones.iter().all(|(found, _)| found.location.is_none())
     }
 
+    /// Returns one inventory for each disk that has an output directory. It reads no disk, so one
+    /// that no record names counts as the disk on which it is mounted.
+    pub fn split_by_disk(&self) -> Vec<Self> {
+        let mount_points = BTreeSet::from_iter(
+            self.files.iter().filter_map(|it| it.record.mount_point.as_deref()),
+        );
+        let find_disk = |directory: &Path| {
+            directory.ancestors().find_map(|path| mount_points.get(path).copied())
+        };
+        let create_inventory = || Self { share_paths: self.share_paths.clone(), ..Self::default() };
+        let mut inventories = BTreeMap::new();
+        for file @ InventoryFile { path, record } in &self.files {
+            let path = record.canonical_path.as_deref().unwrap_or(path);
+            let disk = find_disk(record.get_output_directory(path));
+            inventories.entry(disk).or_insert_with(create_inventory).files.push(file.clone());
+        }
+        for row @ (tombstone, _) in &self.tombstones {
+            let disk = tombstone.location.as_ref().and_then(|it| find_disk(&it.output_directory));
+            inventories.entry(disk).or_insert_with(create_inventory).tombstones.push(row.clone());
+        }
+        inventories.into_values().collect()
+    }
+
+    /// Returns the number of downloads that had gone missing before the wipe.
+    pub fn count_missing(&self) -> u64 {
+        self.tombstones.iter().filter(|(found, _)| found.location.is_some()).count() as u64
+    }
+
     /// Passes `visit` every file that is a download or is at the path of one, also on an absent
     /// disk or in the trash. Returns how many others the user has deleted by hand, or moved elsewhere.
     ///
     /// Unchanged files come first, the smallest first, so that no search or hash holds them up.
-    pub fn visit_files(&self, mut visit: impl FnMut(InventoryFile)) -> u64 {
+    /// It calls `report_progress` between its reads of the disk.
+    pub fn visit_files(
+        &self,
+        report_progress: &dyn Fn(),
+        mut visit: impl FnMut(InventoryFile),
+    ) -> u64 {
+        let is_cancelled = || {
+            report_progress();
+            false
+        };
         let key = self.choose_key().unwrap_or_default();
         let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(found, _)| found.clone()));
         let mut missing: HashSet<_> =
@@ -119,12 +156,14 @@ impl DownloadInventory {
         let (mut unchanged_files, mut changed_files) = (Vec::new(), Vec::new());
         // A kill may have come between a rename and the commit of its record.
         let files = Vec::from_iter(self.files.iter().map(|file| {
+            report_progress();
             match file.record.find_renamed_file(&file.path) {
                 Some((path, record)) => InventoryFile { path, record },
                 None => file.clone(),
             }
         }));
         for file @ InventoryFile { path, record } in &files {
+            report_progress();
             let tombstone = Tombstone::from_record(key, path, record);
             match record.read_state(path) {
                 Err(Presence::Gone) if record.is_pending() => continue,
@@ -136,14 +175,14 @@ impl DownloadInventory {
             }
             tombstones.extend(tombstone);
         }
-        let visited_paths: HashSet<_> =
-            unchanged_files.iter().map(|file| resolve_parent(&file.path)).collect();
+        let paths = unchanged_files.iter().map(|file| resolve_parent(&file.path));
+        let visited_paths: HashSet<_> = paths.inspect(|_| report_progress()).collect();
         unchanged_files.sort_by_key(|file| file.record.size);
         unchanged_files.into_iter().cloned().for_each(&mut visit);
 
         // The search hashes each changed file, which may be another download by now.
         let mut found_files =
-            find_files(&tombstones, |path| visited_paths.contains(path), || false);
+            find_files(&tombstones, |path| visited_paths.contains(path), is_cancelled);
         let found_indexes: HashMap<_, _> = found_files
             .iter()
             .enumerate()
@@ -175,7 +214,7 @@ impl DownloadInventory {
         for found in found_files {
             visit(InventoryFile { path: found.path, record: found.record });
         }
-        let trashed_files = find_trashed_files(&missing);
+        let trashed_files = find_trashed_files(&missing, is_cancelled);
         let trashed_count = assign_tombstones(&trashed_files).into_iter().flatten().count();
         for found in trashed_files {
             visit(InventoryFile { path: found.path, record: found.record });
@@ -193,10 +232,17 @@ impl DownloadInventory {
 
 impl InventoryFile {
     /// Durably deletes the file if `deletion` allows that, and returns whether there was one. The
-    /// user's own file stays.
-    pub fn delete_file(&self, deletion: Deletion) -> Result<bool, Error> {
+    /// user's own file stays. It calls `report_progress` while it hashes the file.
+    pub fn delete_file(
+        &self,
+        deletion: Deletion,
+        report_progress: &dyn Fn(),
+    ) -> Result<bool, Error> {
         let Self { path, record } = self;
-        let has_file = record.check_deletion(path, deletion, || false)?;
+        let has_file = record.check_deletion(path, deletion, || {
+            report_progress();
+            false
+        })?;
         if has_file {
             fs::remove_file(path).allow_missing().add_context("delete", path)?;
         }

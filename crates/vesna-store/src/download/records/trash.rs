@@ -15,6 +15,7 @@ use crate::download::mount_point::find_mount_point;
 /// Returns the very files of `tombstones` that are in a trash. A copy there is not one of them.
 pub(super) fn find_trashed_files<'a>(
     tombstones: impl IntoIterator<Item = &'a Tombstone>,
+    is_cancelled: impl Fn() -> bool,
 ) -> Vec<FoundFile<'a>> {
     let (mut by_size, mut output_directories) = (HashMap::<_, Vec<_>>::new(), BTreeSet::new());
     for tombstone in tombstones {
@@ -26,7 +27,7 @@ pub(super) fn find_trashed_files<'a>(
         let mut tombstones = by_size.get(&state.stat.size)?.clone();
         tombstones.retain(|tombstone| tombstone.describes_moved_file(state));
         tombstones.first()?;
-        let hash = state.compute_hash(entry.path(), || false).ok()??;
+        let hash = state.compute_hash(entry.path(), &is_cancelled).ok()??;
         tombstones.retain(|tombstone| tombstone.has_content(&hash));
         let directory_count = entry.depth() - 1;
         let file = SavedFile { path: entry.into_path(), size: state.stat.size, directory_count };
@@ -37,7 +38,7 @@ pub(super) fn find_trashed_files<'a>(
         BTreeSet::from_iter(output_directories.into_iter().flat_map(|own| list_trashes(own)));
     let entries =
         trashes.into_iter().flat_map(|trash| WalkDir::new(trash.join("files")).min_depth(1));
-    entries.flatten().filter_map(match_file).collect()
+    entries.flatten().take_while(|_| !is_cancelled()).filter_map(match_file).collect()
 }
 
 /// Returns the trashes into which a file of `directory` can be renamed: the user's, and those of its disk.
