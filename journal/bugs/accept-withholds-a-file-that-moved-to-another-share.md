@@ -1,4 +1,4 @@
-# A file that has moved to another share is left out (open)
+# A file that has moved to another share is left out
 
 **Found by** an independent test of the fixes after 0.3.0.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Each share has its own transaction, which takes the moved content for a corrected one.
 
-**Fix.** None yet.
+**Fix.** `share accept` passes the `command_id` of its first request to the later ones, which end the exclusions that the command itself has made for a correction. The result is that of one transaction.
+A content that an earlier command has replaced still needs to be named, since it may be the uncut version.
 
-**Test.** `tests/known-issues/accept_withholds_a_file_that_moved_to_another_share.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `pending::one_command_accepts_a_file_that_has_moved_to_another_share_and_its_successor`.

@@ -1,4 +1,4 @@
-# A removal from a catalog waits for the maintainer's own files (open)
+# A removal from a catalog waits for the maintainer's own files
 
 **Found by:** a review of the limits that the documents listed.
 
@@ -6,9 +6,16 @@
 
 **Cause.** A catalog has one newest edition, and a custodian releases it only after the files that it names. Releasing it earlier would publish their names.
 
-**Not attempted.** The fix is what collections have: a removal signs the released edition again without the file, with its shards and index, and then each waiting one.
+**Fix.** There were three kinds of such files.
 
-A withdrawn file that `catalog review --keep` leaves listed holds back its shard in the same way. A shard could ignore a withdrawn member that the review does not report,
-but each omission of the review would then publish a name, which the custodian prevents today.
+| The own file | Now |
+| --- | --- |
+| Is unreleased, and missing or beyond the count of the next release | An edition with a removal leaves it out, with the editions that name it, as it already did for a file with a time. |
+| Was released, and has gone missing | No shard waits for it if a served shard lists it, since the new one shows nothing new. |
+| Is withdrawn, and `catalog review --keep` has left it listed | It is no member of its shard. This depends on the stored decision, so an omission of the review still publishes nothing. |
 
-**Tests.** `known_issue_removal_from_a_catalog_waits_for_a_missing_file` and `known_issue_kept_withdrawn_file_holds_back_its_catalog` in `crates/vesna/tests/end_to_end/catalog_releases.rs`.
+**Rejected.** Signing the released edition again without the file, and then each waiting one, as collections do. It needs the shards and the index of every waiting edition.
+
+**Cost.** The maintainer adds the files that were left out again, and the command says so. The second row needs a custodian that runs a later release than 0.3.0. An entry that is undecided in the review still holds back the edition.
+
+**Tests.** `catalog_releases::removal_from_a_catalog_waits_for_no_missing_file`, `removal_from_a_catalog_leaves_out_the_files_beyond_the_next_release` and `kept_withdrawn_file_does_not_hold_back_its_catalog`.

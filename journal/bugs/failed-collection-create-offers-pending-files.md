@@ -8,6 +8,7 @@
 
 **Fix.** Both first call `check_collection`, which checks the title and the hidden directory names of the offered files.
 
-**Limit.** The acceptance and the edition remain two transactions. A hidden subdirectory that has only pending files, or a full disk, still fails the command after the acceptance.
+That left two transactions, so a hidden subdirectory with only pending files, or a disk that refused the edition, still failed the command after the acceptance. Now the acceptance takes the collection's options,
+and stores the entries and the edition in one transaction, as `publish` does.
 
-**Test.** `programmes::collection_with_a_refused_title_has_accepted_no_file`.
+**Tests.** `programmes::collection_with_a_refused_title_has_accepted_no_file`, `collection_with_a_hidden_subdirectory_of_pending_files_has_accepted_no_file` and `collection_whose_edition_cannot_be_stored_has_accepted_no_file`.

@@ -1,4 +1,4 @@
-# A full disk refuses the lower quota that the status advises (open)
+# A full disk refuses the lower quota that the status advises
 
 **Found by** an independent test of the fixes after 0.3.0.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The command writes `config.toml` before the mirror evicts anything.
 
-**Fix.** None yet.
+**Fix.** A write of `config.toml` that finds the disk full frees the database's reserve, and is repeated. That alone failed: only a commit created the reserve, and a mirror may never commit a row. So a mirror creates it when it loads.
 
-**Test.** `tests/known-issues/full_mirror_disk_refuses_the_lower_quota_that_the_status_advises.py`, expected to fail.
+**Rejected.** Evicting first would delete copies for a setting that may then not be saved.
+
+**Cost.** 256 KiB on a mirror's disk.
+
+**Test.** `lower_quota_frees_a_mirror_disk_that_is_full_to_the_last_byte` in `tests/disk`.

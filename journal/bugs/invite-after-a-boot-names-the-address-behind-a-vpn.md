@@ -6,7 +6,7 @@
 
 **Cause.** The interfaces that last carried a link were kept only in memory, and until the first link every interface counted.
 
-**Fix.** Their names are stored with the friends. Only a node that has never had a link to the internet, or was just restored, trusts every interface.
+**Fix.** Their names are stored with the friends. Only a node that has never had a link to the internet, or was just restored without a readable state, trusts every interface.
 
 **Cost.** A restart no longer returns the public addresses of a new interface to invites. One link there does, and so does `advertised_addresses`. A disk without a passphrase shows the interface's name.
 

@@ -1,4 +1,4 @@
-# A pinned file at a former custodian is reported as lost (open)
+# A pinned file at a former custodian is reported as lost
 
 **Found by** an independent test of the fixes after 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The state of a file reflects only the current custodian.
 
-**Fix.** None yet.
+**Fix.** A file that a former custodian stores is withheld, and not lost. It does not keep the current deposit from ending if that never had it, and a return to the former custodian keeps its pin.
 
-**Test.** `tests/known-issues/pinned_file_at_a_former_custodian_is_reported_as_lost.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `deposit_origins::pinned_file_that_only_a_former_custodian_has_is_not_lost_and_returns_with_it`.

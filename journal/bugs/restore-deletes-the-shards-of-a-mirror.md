@@ -8,6 +8,8 @@
 
 **Fix.** Only the backup's link is dropped. That of a readable state stays, as its quota does.
 
-**Open.** A state that cannot be decrypted gives no link. Its shards are still deleted, unless the user resumes the mirror of a backup with that link.
+A state that cannot be decrypted gives no link, and that mirror still deleted the nodes of the catalog's index. So a mirror now deletes a node only after it has read an edition that lacks it, or after a revocation.
 
-**Test.** `backup::replacement::restore_keeps_the_catalog_that_the_mirror_still_follows`.
+**Cost.** A mirror that follows no catalog keeps and offers the nodes of the last one, as it does its shards.
+
+**Tests.** `backup::replacement::restore_keeps_the_catalog_that_the_mirror_still_follows` and `restore_over_a_forgotten_passphrase_deletes_no_copy_of_a_mirror`.

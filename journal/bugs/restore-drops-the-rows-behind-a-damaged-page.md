@@ -8,6 +8,8 @@
 
 **Fix.** A restore first salvages the database, as a start does.
 
-**Limits.** A withdrawal that was on the damaged page itself is lost, and the restored node does not report the damage.
+That still lost a withdrawal on the damaged page itself, without a report. So a running node now passes its withdrawals, hidden directories and release times to the restore from memory.
 
-**Test.** `backup::replacement::restore_keeps_the_withdrawals_behind_a_damaged_page`.
+**Limit.** If the node was stopped or restarted after the damage, nothing has that withdrawal. The restored node then keeps the report that tells the user to repeat it.
+
+**Tests.** `backup::replacement::restore_keeps_the_withdrawals_behind_a_damaged_page` and `restore_keeps_the_withdrawals_of_a_damaged_page_or_reports_their_loss`.

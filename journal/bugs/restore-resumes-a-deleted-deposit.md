@@ -1,4 +1,4 @@
-# A restored custodian resumes a deposit that it had deleted (open)
+# A restored custodian resumes a deposit that it had deleted
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,8 +7,11 @@ recordings that it had refused.
 
 **Cause.** The restore creates an active account for each consent in the backup, and a depositor keeps presenting its key after a deletion.
 
-**Fix.** None was built. `backup import` now says how many deposits the backup accepts, which is a warning and no fix. A restored consent could wait for `deposit accept`, as a restored friend waits for `friend restore`.
+**Fix.** A consent from a backup holds only if the deposit's copies are on the disk, which shows that it was not deleted. Any other account is stored with `needs_consent`, keeps its key, and counts as not accepted.
+The publisher's node then shows up as a request.
 
-**Cost.** None.
+**Rejected.** The depositor could remember the deletion, and stop asking. It may be offline from the deletion until the restore, and its user is advised to ask again.
 
-**Test.** `tests/known-issues/restore_resumes_a_deposit_that_the_custodian_deleted.py`, expected to fail.
+**Cost.** After a lost disk, a custodian runs `deposit accept` again for each friend, and nobody serves that library until then.
+
+**Test.** `deposit_origins::restored_custodian_resumes_no_deposit_without_its_copies_until_it_is_accepted`.

@@ -84,7 +84,7 @@ impl Custodian {
     /// Continues from the stored state, without a mirror. The first timeout opens the copies.
     pub fn new(accounts: Vec<(DepositId, Account)>, rows: Vec<(DepositId, HeldRow)>) -> Self {
         let mut inventories = BTreeMap::new();
-        for (id, account) in accounts {
+        for (id, account) in accounts.into_iter().filter(|(_, account)| !account.needs_consent()) {
             inventories.insert(id, Inventory::new(id, account));
         }
         for (id, row) in rows {

@@ -298,6 +298,23 @@ impl ManifestEntry {
         self.kind == FileKind::Statement && self.file.name.ends_with(".vesna-redirect")
     }
 
+    /// Returns whether this is a recording that is hidden only because the library lacks it.
+    pub(crate) fn is_missing_recording(&self) -> bool {
+        !self.is_list()
+            && !self.is_visible()
+            && !self.is_withdrawn
+            && self.visibility == Visibility::Missing
+    }
+
+    /// Returns whether this is the collection `other` under another key, and so names nothing new.
+    /// The title tag of an edition has the words that are hashed from its stable link.
+    pub(crate) fn is_signed_again_from(&self, other: &Self) -> bool {
+        [self.kind, other.kind] == [FileKind::Collection; 2]
+            && self.file.name == other.file.name
+            && self.file.tags.title != other.file.tags.title
+            && self.members == other.members
+    }
+
     /// Returns whether this list keeps a stable link online after a withdrawal.
     pub(crate) fn is_replacement(&self) -> bool {
         self.is_list() && self.timing == Timing::Replacement

@@ -268,6 +268,7 @@ impl OldLibrary {
                 modified_ns: entry.stamp.modified_ns,
                 directory_depth: self.get_directory_depth(path),
                 is_on_inner_disk,
+                directory_id: None,
             };
             changes.put(ENTRIES, &EntryPath(path.to_owned()), &accepted);
         }

@@ -147,6 +147,12 @@ impl Handle {
         self.query_library(move |library| Ok(library.publishers().confirm_backup(key)?))
     }
 
+    /// Returns the withdrawals and release times that are in force, for [`OpenedBackup::merge`].
+    /// It blocks, but waits for no command.
+    pub fn export_restrictions(&self) -> Result<LibraryBackup, Error> {
+        Ok(self.get_library().wait()?.export_restrictions()?)
+    }
+
     /// Returns a reader of the node's data directory, which also works after the node has stopped.
     pub fn create_state_reader(&self) -> Reply<StateReader> {
         self.call(Command::Friends, |_, context| Ok(context.documents.directory.create_reader()))
@@ -174,6 +180,8 @@ impl OpenedBackup {
             backup.downloads = vesna_migrate::read_backup_downloads(&restrictions);
         }
         backup.publishers = std::mem::take(&mut backup.publishers).mark_key_saved();
+        // They may be another machine's. Only a replaced state has those of this one.
+        backup.friends.proved_interfaces = None;
         Ok(Self(backup))
     }
 
@@ -215,11 +223,16 @@ impl OpenedBackup {
         Ok(publishers.lacks_only_key_of(&current).then_some(RestoreLoss::PublishingKey))
     }
 
-    /// Adds the keys and the restrictions of `replaced`, the state of a stopped node.
+    /// Adds the keys and the restrictions of `replaced`, the state of a stopped node, and
+    /// `running_restrictions`, which that node had in memory.
     ///
-    /// Another identity gets only what belongs to the computer: its proxies, traffic, mirror and
-    /// downloads.
-    pub fn merge(&mut self, replaced: &StateReader) -> Result<(), Error> {
+    /// Another identity gets only what belongs to the computer: its proxies, network interfaces,
+    /// traffic, mirror and downloads.
+    pub fn merge(
+        &mut self,
+        replaced: &StateReader,
+        running_restrictions: Option<LibraryBackup>,
+    ) -> Result<(), Error> {
         let is_own = self.has_identity_of(replaced)?;
         let backup = &mut self.0;
         let friends: StoredFriends = replaced.load(FRIENDS_FORMAT)?.unwrap_or_default();
@@ -236,8 +249,12 @@ impl OpenedBackup {
             // The importer would put these over the newer rows.
             backup.custodian.take_if(|_| backup.deposits.has_depositor());
             backup.accounts.take_if(|_| backup.deposits.has_accounts());
-            backup.library.merge(library)?;
+            // The rows on the disk come last, since they may be newer.
+            for library in running_restrictions.into_iter().chain([library]) {
+                backup.library.merge(library)?;
+            }
         }
+        backup.friends.proved_interfaces.clone_from(&friends.proved_interfaces);
         backup.friends.merge_proxies(friends);
         backup.copies.merge_keys(replaced)?;
         let catalog = replaced.load(Document::Mirror.get_format())?;
@@ -283,7 +300,7 @@ impl OpenedBackup {
         publishers.restore(directory)?;
         custodian.map_or(Ok(()), |document| directory.save("custodian", &document))?;
         accounts.map_or(Ok(()), |document| directory.save("accounts", &document))?;
-        deposits.restore(directory)?;
+        deposits.restore(directory, replacement.current())?;
         copies.restore(directory)?;
         mirror_catalog
             .filter(|document| !document.is_null())

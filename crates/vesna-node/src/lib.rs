@@ -89,10 +89,10 @@ pub use vesna_store::{
     StableLink,
 };
 pub use vesna_store::{
-    CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
-    KnownPublisher, LocalFile as LibraryFile, Omission, OmissionPage, OmissionReason,
-    OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublicationStage,
-    PublicationStatus, PublishOptions, PublisherKey, Share, ShareOptions, ShareRemoval,
-    StreamBlock, Visibility,
+    CollectionCause, CollectionClaim, CollectionOptions, CollectionState, ContentReader,
+    Disclosure, DisclosureKind, KnownPublisher, LocalFile as LibraryFile, Omission, OmissionPage,
+    OmissionReason, OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem,
+    PublicationStage, PublicationStatus, PublishOptions, PublisherKey, Share, ShareOptions,
+    ShareRemoval, StreamBlock, Visibility,
 };
 pub use vesna_store::{DamageEffect, DatabaseDamage};

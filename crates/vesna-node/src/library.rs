@@ -32,6 +32,9 @@ pub struct ShareProgress {
     pub accepted_file_count: u64,
     /// Whether the files are accepted and searchable.
     pub is_done: bool,
+    /// With `is_done`, the value for [`ShareOptions::command_id`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub command_id: Option<u64>,
     /// Why the command has failed after it began to read the files.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Error>,
@@ -172,6 +175,7 @@ pub(crate) fn run_acceptance(
             skipped_file_count: acceptance.skipped.values().sum(),
             accepted_file_count: acceptance.accepted.file_count,
             is_done: true,
+            command_id: Some(acceptance.command_id),
             ..convert_progress(
                 acceptance.path.to_string_lossy().into_owned().into(),
                 acceptance.progress,

@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::changeset::{Changeset, Table};
 use self::migration::BATCH_ROW_COUNT;
+pub use self::reserve::replace_file_with_reserve;
 use self::row::Row;
 pub(crate) use self::salvage::Loss;
 pub use self::snapshot::{SealedSnapshot, Snapshot};
@@ -65,6 +66,14 @@ impl DataDirectory {
         self.check_open().add_context("write in", self.path())?;
         self.ensure_group_index(&mut database)?;
         reserve::write_with_reserve(self.path(), || database.write_transaction(build_batches()))
+    }
+
+    /// Sets aside the database's reserve before the first commit, as far as the disk has space.
+    pub(crate) fn create_reserve(&self) {
+        let _database = self.lock_database();
+        if !self.has_wipe_mark() && self.check_open().is_ok() {
+            let _ = reserve::write_with_reserve(self.path(), || Ok(()));
+        }
     }
 
     /// Calls `write`, and once more with the database's reserve freed if the disk refuses it.

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::database::Loss;
 use crate::deposit_tables::{ACCOUNTS, DEPOSITOR, HELD_ROWS};
-use crate::directory::DAMAGED_STATE;
+use crate::directory::{DAMAGED_STATE, StateReader, build_file_path};
+use crate::error::IoResultExt;
 use crate::library::lost_rows;
 use crate::{Changeset, DOWNLOAD_OFFERS, DataDirectory, Error, Table, requests};
 
@@ -108,6 +109,30 @@ pub struct DatabaseDamage {
     pub effect: DamageEffect,
     /// The tables that may have lost rows.
     pub tables: BTreeSet<String>,
+}
+
+/// The report of a database that may have lost a withdrawal or a release time. A restore keeps it.
+pub struct RestrictionLoss(BTreeSet<String>);
+
+impl RestrictionLoss {
+    /// Returns the report of `reader`, if it has one that the user has not ended.
+    pub fn read(reader: &StateReader) -> Result<Option<Self>, Error> {
+        if !build_file_path(reader.path(), DAMAGED_STATE).exists() {
+            return Ok(None);
+        }
+        let row = reader.read_tables(&[DAMAGE.name()])?.load_rows(DAMAGE)?.pop();
+        let row = row.filter(|((), (effect, _))| *effect == DamageEffect::LibraryPending);
+        Ok(row.map(|((), (_, tables))| Self(tables)))
+    }
+
+    /// Stores it durably in `directory`, with an empty file in place of the damaged one.
+    pub fn restore(self, directory: &DataDirectory) -> Result<(), Error> {
+        let result = directory.replace_with(DAMAGED_STATE, true, |_| Ok(()));
+        result.add_context("write in", directory.path())?;
+        let mut changes = Changeset::default();
+        changes.put(DAMAGE, &(), &(DamageEffect::LibraryPending, self.0));
+        directory.commit(changes)
+    }
 }
 
 impl DataDirectory {

@@ -54,8 +54,8 @@ pub use collection::{
 };
 pub use copy_backup::CopyBackup;
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
-pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
-pub use database_damage::{DamageEffect, DatabaseDamage};
+pub use database::{Changeset, SealedSnapshot, Snapshot, Table, replace_file_with_reserve};
+pub use database_damage::{DamageEffect, DatabaseDamage, RestrictionLoss};
 pub use deposit::{
     DepositBackup, DepositStore, Location as DepositLocation, get_deposit_path,
     tables as deposit_tables,
@@ -85,14 +85,14 @@ pub use export::{
 pub use file_name::sanitize_path;
 pub use jobs::JobQueue;
 pub use library::{
-    Acceptance, CollectionCause, CollectionState, CommandClient, CommandEffect, CommandListener,
-    ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, ImportPlan,
-    Library, LibraryBackup, LibraryEntry, LocalFile, Omission, OmissionPage, OmissionReason,
-    OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, PublicationStage,
-    PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS, Share, ShareOptions,
-    ShareRemoval, ShareRule, Suspension, Totals, Visibility, is_hidden, is_recording,
-    isolate_tag_parsers, provision_shares, serve_tag_requests, state as library_state,
-    write_scan_cache,
+    Acceptance, CollectionCause, CollectionOptions, CollectionState, CommandClient, CommandEffect,
+    CommandListener, ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow,
+    ImportPlan, Library, LibraryBackup, LibraryEntry, LocalFile, Omission, OmissionPage,
+    OmissionReason, OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem,
+    PublicationStage, PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS,
+    Share, ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, Visibility, is_hidden,
+    is_recording, isolate_tag_parsers, provision_shares, serve_tag_requests,
+    state as library_state, write_scan_cache,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{

@@ -24,6 +24,7 @@ mod content;
 mod entries;
 pub(crate) mod file_stat;
 mod file_table;
+mod former_shares;
 mod groups;
 mod hasher;
 mod hashing;
@@ -56,6 +57,7 @@ mod shares;
 mod stat_checker;
 pub mod state;
 mod status;
+mod successors;
 mod suspension;
 mod tags;
 pub(crate) mod term_index;
@@ -103,7 +105,7 @@ pub use self::preview::{Preview, PreviewFile, PreviewItem};
 pub use self::provision::provision_shares;
 pub use self::publications::{PublicationStage, PublicationStatus, PublishOptions, PublishOutcome};
 use self::reader::OpenFile;
-pub use self::request::ShareOptions;
+pub use self::request::{CollectionOptions, ShareOptions};
 use self::rules::Rules;
 use self::scan::ScanHistory;
 use self::schedule::Schedule;
@@ -144,6 +146,7 @@ pub struct Library {
     vanished_contents: Mutex<VanishedContents>,
     /// The last stat of each entry's file that a scan has since found absent.
     vanished_stats: Mutex<std::collections::HashMap<Arc<std::ffi::OsStr>, file_stat::FileStat>>,
+    successor_index: Mutex<successors::SuccessorIndex>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     /// The files that are being served, and the file table's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
@@ -207,6 +210,7 @@ impl Library {
             jobs: HashQueue::default(),
             vanished_contents: Mutex::default(),
             vanished_stats: Mutex::default(),
+            successor_index: Mutex::default(),
             threads: Mutex::default(),
             open_files: Mutex::new((Lru::new(), 0)),
             stat_checker: StatChecker::new(),

@@ -276,6 +276,8 @@ impl SharedMirror {
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         self.check_mount(&path)?;
         if self.cache.lock().disk_bytes.is_none() {
+            // A lower quota frees a full disk, and needs space itself. A mirror may never commit a row.
+            self.directory.create_reserve();
             let mut copies = CopyStore::new(path.clone(), &*self.load_key(&path)?);
             // A file that was fetched again while its disk was absent keeps its generation.
             copies.keeps_min_owner_data = true;

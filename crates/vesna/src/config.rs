@@ -308,7 +308,11 @@ fn migrate_text(text: &str) -> Option<String> {
 }
 
 fn write_text(data_directory: &Path, text: &str) -> io::Result<()> {
-    vesna_store::replace_file(&get_path(data_directory), text.as_bytes())
+    vesna_store::replace_file_with_reserve(
+        data_directory,
+        &get_path(data_directory),
+        text.as_bytes(),
+    )
 }
 
 #[cfg(test)]

@@ -252,7 +252,7 @@ pub(crate) fn restore_running_node(
     successor: &mut Option<Node>,
 ) -> Result<()> {
     let listen = node.get_status().wait()?.listen;
-    let plan = plan_restore(data_directory, upload, passphrase, Some(listen.port()))?;
+    let mut plan = plan_restore(data_directory, upload, passphrase, Some(listen.port()))?;
     let reader = node.create_state_reader().wait()?.skip_damage();
     // Anybody at a locked page can restore a backup, and must learn nothing by it. The backup's
     // identity proves nothing: the node's files can be deleted, and an old backup can have leaked.
@@ -262,6 +262,7 @@ pub(crate) fn restore_running_node(
         ReplacedState::Encrypted
     } else {
         plan.check_replaced_state(&reader)?;
+        plan.set_running_restrictions(node.export_restrictions()?);
         ReplacedState::Readable(&reader)
     };
     let former_config = Config { listen, ..node.get_config().wait()? };

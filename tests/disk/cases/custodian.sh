@@ -24,6 +24,7 @@ create_mirror() {
 
 has_one_deposit() { [[ $(run_command "$1" deposit status --json | grep -o '"id"' | wc -l) == 1 ]]; }
 has_mirror_field() { run_command "$1" mirror status --json | grep -qF "$2"; }
+has_free_megabytes() { (($(df --block-size 1M --output=avail "$1" | tail --lines 1) >= $2)); }
 has_deposited_copy() { compgen -G "$1/data/deposits/*/*" >/dev/null; }
 has_released() { has_deposit_field "$1" "\"released\":{\"file_count\":$2,"; }
 
@@ -95,6 +96,26 @@ test_deposit_outlasts_its_absent_disk() {
     wait_until has_one_deposit unplugged
     kill_node leaving
     kill_node unplugged
+}
+
+test_lower_quota_frees_a_mirror_disk_that_is_full_to_the_last_byte() {
+    mkdir crowded plenty-share && mount -t tmpfs -o size=1134M tmpfs crowded
+    for number in 1 2 3 4; do head --bytes 2000000 /dev/urandom >"plenty-share/$number.ogg"; done
+    create_mirror crowded
+    # A mirror that has never committed a row needs the reserve too.
+    wait_until has_mirror_field crowded '"is_loading":false'
+    mount -o remount,size=20M crowded && fill_disk crowded
+    run_quietly crowded mirror quota 1.5 || fail "mirror quota: $(<output)"
+    rm crowded/filler && mount -o remount,size=1134M crowded
+    create_sharer plenty crowded
+    mirror_library crowded 4 plenty
+    kill_node plenty
+    mount -o remount,size=20M crowded
+    fill_disk crowded
+    run_quietly crowded mirror quota 0.003 || fail "mirror quota: $(<output)"
+    wait_until has_free_megabytes crowded 4
+    kill_node crowded
+    umount crowded
 }
 
 test_deposited_file_that_exceeds_the_disk_evicts_no_copy() {

@@ -20,6 +20,10 @@ pub struct Account {
     pub(crate) is_paused: bool,
     /// The last scheduled releases. Reporting them after a restart saves the depositor a full list.
     pub(crate) recent_releases: Vec<RowKey>,
+    /// Whether it is from a backup, and its copies were gone. The user may have deleted the deposit
+    /// since, so it counts as not accepted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) needs_consent: bool,
 }
 
 impl Account {
@@ -32,7 +36,18 @@ impl Account {
             clock: ReleaseClock::default(),
             is_paused: false,
             recent_releases: Vec::new(),
+            needs_consent: false,
         }
+    }
+
+    /// Returns the account of a deposit in a backup. Only its copies show that it was not deleted.
+    pub fn from_backup(quota_bytes: u64, has_copies: bool) -> Self {
+        Self { needs_consent: !has_copies, ..Self::new(quota_bytes) }
+    }
+
+    /// Returns whether the deposit stores and serves nothing until the user accepts it again.
+    pub fn needs_consent(&self) -> bool {
+        self.needs_consent
     }
 
     /// Returns the most disk space that the deposit may take, in bytes.

@@ -54,6 +54,10 @@ pub(super) struct Inventory {
     pub(super) immediate: BTreeSet<(u64, RowKey)>,
     /// The other available entries that are not released, by their times.
     pub(super) timed: BTreeSet<(u64, RowKey)>,
+    /// The available editions that are released.
+    pub(super) served_editions: BTreeSet<RowKey>,
+    /// The available shards that are released.
+    pub(super) served_shards: BTreeSet<RowKey>,
     digest: Digest,
     unlisted_count: usize,
     stored_count: usize,
@@ -88,6 +92,8 @@ impl Inventory {
             waiting: BTreeSet::new(),
             immediate: BTreeSet::new(),
             timed: BTreeSet::new(),
+            served_editions: BTreeSet::new(),
+            served_shards: BTreeSet::new(),
             digest: Digest::default(),
             unlisted_count: 0,
             stored_count: 0,
@@ -353,6 +359,11 @@ impl Inventory {
                 }
             }
         }
+        match slot.get_available_entry().filter(|_| slot.held.is_released) {
+            Some(entry) if entry.is_edition() => _ = self.served_editions.insert(key),
+            Some(entry) if entry.kind == FileKind::Shard => _ = self.served_shards.insert(key),
+            _ => {}
+        }
         self.slots.insert(key, slot);
     }
 
@@ -365,6 +376,8 @@ impl Inventory {
         self.manifest_bytes -= measure_row(&slot.held.row);
         if let Some(entry) = slot.held.row.entry() {
             self.keys_by_hash.remove(&entry.file.hash);
+            self.served_editions.remove(&key);
+            self.served_shards.remove(&key);
             self.waiting.remove(&(entry.order, key));
             self.immediate.remove(&(entry.order, key));
             self.timed.remove(&(entry.release_unix_s.unwrap_or_default(), key));

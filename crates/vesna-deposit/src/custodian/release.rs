@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use vesna_proto::FileKind;
 
 use super::account::Account;
-use super::inventory::Inventory;
+use super::inventory::{Inventory, Slot};
 use crate::CustodianStorage;
 use crate::manifest::{ManifestEntry, RowKey, Timing};
 use crate::schedule::ClockReading;
@@ -199,11 +199,17 @@ impl Inventory {
     }
 
     /// Returns whether each member of `list` is served once `batch` is released.
+    /// A list that stands for a served one may name the released files that have gone missing since.
     fn are_members_released(&self, list: &ManifestEntry, batch: &BTreeSet<RowKey>) -> bool {
-        let may_name_missing_files =
-            list.timing == Timing::Replacement && !self.replaces_waiting_edition(list);
+        let mut served =
+            self.served_editions.iter().filter_map(|key| self.slots[key].held.row.entry());
+        let may_name_missing_files = (list.timing == Timing::Replacement
+            && !self.replaces_waiting_edition(list))
+            || (served.any(|old| list.is_signed_again_from(old))
+                && self.iter_waiting_keys(ManifestEntry::is_redirect).next().is_some());
         list.members.iter().all(|key| match self.slots.get(key) {
             Some(slot) if slot.held.row.is_exempt_member(list.kind) => true,
+            Some(slot) if list.kind == FileKind::Shard && self.is_missing_and_listed(slot) => true,
             Some(slot) if may_name_missing_files && slot.held.is_released => true,
             Some(slot) => {
                 slot.get_available_entry().is_some()
@@ -212,6 +218,16 @@ impl Inventory {
             // A catalog also lists the files of other publishers.
             None => list.kind == FileKind::Shard,
         })
+    }
+
+    /// Returns whether `slot` is a released recording that has gone missing, and that a served shard
+    /// lists. Another shard that lists it then shows nothing new.
+    fn is_missing_and_listed(&self, slot: &Slot) -> bool {
+        let mut shards =
+            self.served_shards.iter().filter_map(|key| self.slots[key].held.row.entry());
+        slot.held.is_released
+            && slot.held.row.entry().is_some_and(ManifestEntry::is_missing_recording)
+            && shards.any(|shard| shard.members.binary_search(&slot.held.key()).is_ok())
     }
 
     /// Returns whether `account` and the release of `keys` were saved.

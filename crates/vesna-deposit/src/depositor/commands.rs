@@ -50,7 +50,7 @@ impl Depositor {
             return Ok(());
         }
         if let Some(Deposit { replica, .. }) = self.find_current() {
-            check_ending(replica, storage, custodian.is_some())?;
+            check_ending(replica, storage, custodian.is_some(), |hash| self.has_former_copy(hash))?;
         }
         let mut replicas = Vec::from_iter(self.iter_replicas().cloned());
         let mut new_replica = custodian.map(|custodian| {
@@ -244,11 +244,13 @@ fn check_ending(
     replica: &Replica,
     storage: &impl DepositorStorage,
     has_new_custodian: bool,
+    has_former_copy: impl Fn(&ContentHash) -> bool,
 ) -> Result<(), ChoiceError> {
     let mut missing_count = replica.iter_claims().count();
     let mut missing_edition = None;
     for (slot, entry) in replica.iter_entries().filter(|(slot, _)| replica.is_only_copy(slot)) {
-        if entry.kind == FileKind::Shard {
+        let was_sent = slot.record.was_stored || replica.is_stored(slot);
+        if entry.kind == FileKind::Shard || (!was_sent && has_former_copy(&entry.file.hash)) {
             continue;
         }
         if !entry.is_list() || replica.find_successor(storage, entry, |_| true).is_none() {

@@ -87,7 +87,10 @@ impl Replica {
     ) -> Vec<ContentHash> {
         let is_blocking = |slot: &Slot| {
             let row = &slot.record.row;
-            !row.is_visible() && !row.is_exempt_member(FileKind::Shard) && is_selected(slot)
+            !row.is_visible()
+                && !row.is_exempt_member(FileKind::Shard)
+                && is_selected(slot)
+                && !self.is_missing_and_listed(slot)
         };
         let catalogs = self.iter_editions().filter(|(slot, entry)| {
             entry.kind == FileKind::Catalog && slot.presence == Presence::Offered
@@ -211,8 +214,12 @@ impl Replica {
         let Some(list) = slot.entry().filter(|_| !slot.record.was_released) else { return false };
         let is_blocking = |member: &Slot| {
             let was_released = member.record.was_released || member.record.get_status().is_released;
-            if (list.timing == Timing::Replacement && was_released)
-                || member.record.row.is_exempt_member(list.kind)
+            if member.record.row.is_exempt_member(list.kind)
+                || (list.kind == FileKind::Shard && self.is_missing_and_listed(member))
+                || (was_released
+                    && !member.record.row.is_visible()
+                    && self.stands_for_served_list(list))
+                || (was_released && list.timing == Timing::Replacement)
             {
                 return false;
             }
@@ -224,6 +231,25 @@ impl Replica {
                 .members
                 .iter()
                 .any(|key| self.slots.get(key).map_or(list.kind != FileKind::Shard, is_blocking))
+    }
+
+    /// Returns whether `member` is a released recording that has gone missing, and that a served
+    /// shard lists. No other shard waits for it.
+    fn is_missing_and_listed(&self, member: &Slot) -> bool {
+        let catalogs = self.iter_catalogs().filter(|(slot, _)| slot.record.was_released);
+        let shards = catalogs.flat_map(|(_, catalog)| &catalog.members);
+        let mut shards = shards.filter_map(|key| self.slots.get(key)?.entry());
+        member.record.was_released
+            && member.entry().is_some_and(ManifestEntry::is_missing_recording)
+            && shards.any(|shard| shard.members.binary_search(&member.record.key()).is_ok())
+    }
+
+    /// Returns whether `list` is a served collection under the new key of a waiting redirect.
+    fn stands_for_served_list(&self, list: &ManifestEntry) -> bool {
+        self.has_waiting_redirect()
+            && self.iter_editions().any(|(slot, old)| {
+                slot.record.was_released && old.is_visible() && list.is_signed_again_from(old)
+            })
     }
 
     pub(super) fn build_view<'a>(&self, slot: &Slot, entry: &'a ManifestEntry) -> FileView<'a> {

@@ -187,9 +187,11 @@ impl Replica {
     pub(super) fn inherit_entries(&mut self, old: &Self) {
         self.header.phase = old.header.phase;
         let mut entries = Vec::from_iter(old.iter_entries());
-        // A recording may be on an absent disk. Nothing else that is absent can be sent.
+        // A recording may be on an absent disk. Nothing else that is absent can be sent, but a
+        // returning custodian may have kept a pinned file.
         entries.retain(|(slot, entry)| {
             slot.presence != Presence::Absent
+                || (entry.is_pinned() && self.has_entry(&slot.record.key()))
                 || (!entry.is_list() && entry.visibility == Visibility::Visible)
         });
         entries.sort_by_key(|(_, entry)| entry.order);

@@ -8,7 +8,7 @@ use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 use super::file_view::{DepositedFile, FileState, FileView, WaitingEdition};
 use super::replica::{Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
-use crate::manifest::{Cause, ManifestEntry, Phase};
+use crate::manifest::{Cause, ManifestEntry, Phase, Timing};
 use crate::{DepositorStorage, Refusal};
 
 /// What a depositor and its custodian are doing.
@@ -114,6 +114,32 @@ impl Depositor {
         self.iter_embargoed_entries(unix_s).map(|entry| entry.file.hash).collect()
     }
 
+    /// Returns the unreleased recordings that the next release lacks, since they are missing or
+    /// beyond its count, and the unreleased collections that name one.
+    pub fn list_delayed_hashes(&self) -> Vec<ContentHash> {
+        let Some(Deposit { replica, .. }) = self.find_current() else { return Vec::new() };
+        let (mut queue, mut delayed) = (Vec::new(), Vec::new());
+        for (slot, entry) in replica.iter_entries() {
+            if slot.record.was_released || entry.is_list() {
+                continue;
+            }
+            if entry.is_missing_recording() {
+                delayed.push((slot, entry));
+            } else if entry.is_visible()
+                && (entry.timing, entry.release_unix_s) == (Timing::Scheduled, None)
+                && replica.header.phase == Phase::Scheduled
+            {
+                queue.push((slot, entry));
+            }
+        }
+        queue.sort_by_key(|(_, entry)| entry.order);
+        delayed.extend(queue.into_iter().skip(self.schedule.max_file_count as usize));
+        let keys = delayed.iter().map(|(slot, _)| slot.record.key()).collect();
+        let collections =
+            replica.iter_collections_naming(&keys).filter(|(slot, _)| !slot.record.was_released);
+        delayed.into_iter().chain(collections).map(|(_, entry)| entry.file.hash).collect()
+    }
+
     /// Returns the time of the visible recording `hash`, if it has one and is not released.
     pub fn find_embargo_end(&self, hash: &ContentHash) -> Option<u64> {
         let slot = self.find_current()?.replica.find_slot(hash)?;
@@ -185,7 +211,10 @@ impl Depositor {
                 progress.missing.add_file(view.file);
             }
             if view.is_lost() && progress.state == SessionState::Complete {
-                progress.lost.add_file(view.file);
+                match self.has_former_copy(&view.file.hash) {
+                    true => progress.withheld.add_file(view.file),
+                    false => progress.lost.add_file(view.file),
+                }
                 continue;
             }
             match view.state {
@@ -235,7 +264,10 @@ impl Depositor {
         }
         if self.get_state() == SessionState::Complete {
             let lost_views = views.iter_mut().filter(|view| view.is_lost());
-            lost_views.for_each(|view| view.state = FileState::Queued);
+            for view in lost_views {
+                let is_kept = self.has_former_copy(&view.file.hash);
+                view.state = if is_kept { FileState::Withheld } else { FileState::Queued };
+            }
         }
         views.sort_by_key(|view| (!view.is_missing, view.state, &view.file.name));
         views.into_iter().map(FileView::into_deposited_file)
@@ -261,6 +293,13 @@ impl Depositor {
         let replica = self.find_current().map(|deposit| &deposit.replica);
         let replica = replica.filter(|replica| replica.header.phase == Phase::Scheduled);
         replica.map_or_else(Vec::new, |it| it.list_waiting_editions(self.schedule, unix_s))
+    }
+
+    /// Returns whether a former custodian has last reported a complete copy of `hash`.
+    pub(super) fn has_former_copy(&self, hash: &ContentHash) -> bool {
+        self.iter_replicas().filter(|replica| replica.is_closed()).any(|replica| {
+            replica.find_slot(hash).is_some_and(|it| it.entry().is_some() && replica.is_stored(it))
+        })
     }
 
     /// Returns whether a current or former custodian may have a complete copy of `hash`.

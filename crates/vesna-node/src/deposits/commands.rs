@@ -152,6 +152,10 @@ impl DepositWorker {
         self.deposits.depositor.list_embargoed_hashes(crate::context::get_unix_time())
     }
 
+    pub(crate) fn list_delayed_hashes(&self) -> Vec<ContentHash> {
+        self.deposits.depositor.list_delayed_hashes()
+    }
+
     pub(crate) fn remove_waiting_catalogs(&mut self, title: &str) -> Result<(), Error> {
         let result = self.store.remove_waiting_catalogs(&mut self.deposits.depositor, title);
         result.or(Err(DepositError::WithdrawalNotSaved.into()))

@@ -51,8 +51,6 @@ impl StoredFriends {
             record.is_held = true;
             record.link.skip_used_serials();
         }
-        // This may be another machine.
-        self.proved_interfaces = None;
         // The vacancies of that time may have been filled since.
         if !self.records.is_empty() {
             self.trust.entry_vacancy_count = 0;

@@ -91,6 +91,11 @@ impl Handle {
             if !change.removed.is_empty() || !change.announcements.is_empty() {
                 change.embargoed = handle.list_embargoed_hashes().wait()?;
             }
+            if !change.removed.is_empty() {
+                change.embargoed.extend(handle.list_delayed_hashes().wait()?);
+                change.embargoed.sort_unstable();
+                change.embargoed.dedup();
+            }
             let has_renames = !change.renamed.is_empty();
             let update = catalogs.update_catalog(Some(&title), change)?;
             if update.removed_count > 0 || has_renames {

@@ -178,6 +178,11 @@ impl Handle {
         self.call_deposits(|worker, _| Ok(worker.list_embargoed_hashes()))
     }
 
+    /// Returns the other deposited files that the next release lacks.
+    pub(super) fn list_delayed_hashes(&self) -> Reply<Vec<ContentHash>> {
+        self.call_deposits(|worker, _| Ok(worker.list_delayed_hashes()))
+    }
+
     fn change_deposits(
         &self,
         change: impl FnOnce(&mut DepositWorker, &[DepositFriend]) -> Result<(), Error> + Send + 'static,

@@ -54,8 +54,12 @@ impl Handle {
         accept: AcceptFunction,
     ) -> Reply<Subscription<ShareProgress>> {
         let (library, (responder, reply)) = (self.get_library(), create_reply());
-        self.spawn_procedure(move |_| {
-            match check_absolute_path(&path, "share").and_then(|()| library.wait()) {
+        self.spawn_procedure(move |handle| {
+            let get_library = |()| match options.collection {
+                Some(_) => handle.get_library_for_edition(),
+                None => library.wait(),
+            };
+            match check_absolute_path(&path, "share").and_then(get_library) {
                 Ok(library) => run_acceptance(path.clone(), responder, |client| {
                     accept(&library, &path, options, client)
                 }),
@@ -66,7 +70,7 @@ impl Handle {
     }
 
     /// Returns the library, for a call that may block for long.
-    pub(super) fn get_library(&self) -> Reply<Arc<Library>> {
+    pub(crate) fn get_library(&self) -> Reply<Arc<Library>> {
         self.request(|responder| {
             Command::Library(Box::new(|_, context| {
                 responder.send(Ok(context.protocol.storage().library().clone()))

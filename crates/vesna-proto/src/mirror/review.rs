@@ -91,8 +91,8 @@ impl Review {
         let mut deleted: Vec<_> = resized.map(|(file, _)| file.hash).collect();
         // A crash or a failing disk may have interrupted a purge.
         deleted.extend(copies.keys().filter(|hash| state.is_purged(hash)));
-        // Until an edition has been read, as after a lost state, it may name any node.
-        if reader.catalog().is_some() || publication.edition.is_none() {
+        // Until an edition has been read, as after a lost state or link, it may name any node.
+        if reader.catalog().is_some() || (publication.is_revoked && publication.edition.is_none()) {
             deleted.extend(select_replaced_nodes(storage, &copies, &listing));
         }
         delete_copies(storage, &mut copies, deleted);

@@ -116,7 +116,9 @@ impl Comparison<'_> {
         let title_removal =
             decision.and_then(|it| self.context.find_title_removal(it.title.as_ref()?));
         let findings = match self.find_difference(&hash, &entries) {
-            Some(Finding::Excluded) => None,
+            Some(Finding::Excluded) => {
+                self.find_successor_move(&hash, |entry| self.has_listed_path(entry, &path))
+            }
             finding => finding,
         };
         let findings = findings.into_iter().chain(title_removal.map(Finding::TitleRemoved));
@@ -139,8 +141,12 @@ impl Comparison<'_> {
             findings.extend(number.map(|number| (file.hash, Finding::TitleRemoved(number))));
             for (hash, digest) in members.into_iter().flatten() {
                 let entries = self.list_current_entries(hash);
-                if !entries.iter().any(|entry| has_suffix_digest(&format_path(entry), *digest)) {
-                    findings.extend(self.find_difference(hash, &entries).map(|it| (*hash, it)));
+                let has_path = |entry: &_| has_suffix_digest(&format_path(entry), *digest);
+                if !entries.iter().any(has_path) {
+                    let difference = self.find_difference(hash, &entries);
+                    let successor_move = self.find_successor_move(hash, has_path);
+                    findings
+                        .extend(difference.into_iter().chain(successor_move).map(|it| (*hash, it)));
                 }
             }
         }
@@ -190,6 +196,28 @@ impl Comparison<'_> {
         }
         entries.sort_by(|left, right| (left.state, &left.path).cmp(&(right.state, &right.path)));
         entries
+    }
+
+    /// Returns the public paths of the last version of the replaced file `hash`.
+    pub(super) fn list_successor_paths(&self, hash: &ContentHash) -> Vec<String> {
+        self.list_successor_entries(hash).iter().map(format_path).collect()
+    }
+
+    fn list_successor_entries(&self, hash: &ContentHash) -> Vec<LibraryEntry> {
+        let successor = self.library.find_last_successor(hash);
+        successor.map_or_else(Vec::new, |successor| self.list_current_entries(&successor))
+    }
+
+    /// Returns the move of the last version of the replaced file `hash`, unless one of its entries
+    /// `has_path`. An earlier version that stays listed would keep the name that the user has ended.
+    fn find_successor_move(
+        &self,
+        hash: &ContentHash,
+        has_path: impl Fn(&LibraryEntry) -> bool,
+    ) -> Option<Finding> {
+        let entries = self.list_successor_entries(hash);
+        let entry = entries.first().filter(|_| !entries.iter().any(has_path))?;
+        Some(Finding::Moved(compute_digest(&format_path(entry))))
     }
 
     /// Returns what has become of the file `hash`, none of whose `entries` has its listed path.
@@ -245,6 +273,7 @@ impl Comparison<'_> {
                 (Finding::AnyPath, Finding::Moved(_)) => true,
                 (Finding::Moved(digest), Finding::Moved(_)) => (self.list_current_entries(&hash))
                     .iter()
+                    .chain(&self.list_successor_entries(&hash))
                     .any(|entry| has_suffix_digest(&format_path(entry), digest)),
                 _ => accepted == finding,
             })

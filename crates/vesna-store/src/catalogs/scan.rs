@@ -45,9 +45,9 @@ struct ShardScan {
     statements: Vec<Announcement>,
     /// Whether the library knows one of the recordings. If not, no [`Context`] changes the result.
     has_known_file: bool,
-    /// The excluded recordings, and whether each needs unlisting. The withdrawal of a later version
-    /// changes that, and has a hash that `fingerprints` may lack.
-    exclusions: Vec<(ContentHash, bool)>,
+    /// The excluded recordings, whether each needs unlisting, and the paths of its last version. A
+    /// later version changes those, and has a hash that `fingerprints` may lack.
+    exclusions: Vec<(ContentHash, bool, Vec<String>)>,
     undecided_recordings: Vec<UndecidedEntry>,
 }
 
@@ -129,8 +129,12 @@ impl Catalogs {
             }
             None => scan.shards.clear(),
         }
-        scan.shards.retain(|_, shard| {
-            shard.exclusions.iter().all(|it| self.library.needs_unlisting(&it.0) == it.1)
+        scan.shards.retain(|(title, _), shard| {
+            let comparison = Comparison { library: &self.library, context: &context, title };
+            shard.exclusions.iter().all(|(hash, needs_unlisting, paths)| {
+                self.library.needs_unlisting(hash) == *needs_unlisting
+                    && comparison.list_successor_paths(hash) == *paths
+            })
         });
         scan.revision = revision;
         let mut keys = HashSet::new();
@@ -175,7 +179,13 @@ impl Catalogs {
             recordings.retain(|file| comparison.is_known(&file.hash));
             let exclusions = (recordings.iter())
                 .filter(|file| self.library.is_content_excluded(&file.hash))
-                .map(|file| (file.hash, self.library.needs_unlisting(&file.hash)))
+                .map(|FileInfo { hash, .. }| {
+                    (
+                        *hash,
+                        self.library.needs_unlisting(hash),
+                        comparison.list_successor_paths(hash),
+                    )
+                })
                 .collect();
             let undecided = recordings.iter().filter_map(|&file| {
                 let findings = comparison.compare_recording(file);

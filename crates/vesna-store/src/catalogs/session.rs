@@ -37,7 +37,7 @@ pub struct CatalogChange {
     /// The files that the library had already excluded when the user named them. No other excluded
     /// file is listed.
     pub relisted: Vec<ContentHash>,
-    /// The user's files that wait for a time. They displace no edition. A change that has `removed`
+    /// The user's files that wait for a later release. They displace no edition. A change that has `removed`
     /// leaves them out, but does not withdraw them, so `added` lists them again.
     pub embargoed: Vec<ContentHash>,
 }

@@ -26,6 +26,25 @@ pub(super) fn write_with_reserve(
     result
 }
 
+/// Like [`crate::replace_file`], but frees the reserve of `data_directory` if the disk is full. A
+/// setting may be what frees space, or what ends an offer.
+pub fn replace_file_with_reserve(
+    data_directory: &Path,
+    path: &Path,
+    content: &[u8],
+) -> io::Result<()> {
+    let reserve_path = build_file_path(data_directory, "reserve");
+    let mut result = crate::replace_file(path, content);
+    let is_full = |error: &io::Error| {
+        matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+    };
+    if result.as_ref().is_err_and(is_full) && fs::remove_file(&reserve_path).is_ok() {
+        result = crate::replace_file(path, content);
+        let _ = fill_reserve(&reserve_path);
+    }
+    result
+}
+
 fn fill_reserve(path: &Path) -> io::Result<()> {
     let mut file = platform::build_private_options().append(true).open(path)?;
     let missing_len = RESERVE_LEN.saturating_sub(file.metadata()?.len());

@@ -118,6 +118,11 @@ impl Snapshot {
         self.0.get(table.name()).is_some_and(|rows| !rows.is_empty())
     }
 
+    /// Removes every table but `names`.
+    pub(crate) fn retain_tables(&mut self, names: &[&str]) {
+        self.0.retain(|name, _| names.contains(&name.as_str()));
+    }
+
     /// Adds the rows of `later`. In a [`Changeset`], they prevail over those with the same keys.
     pub(crate) fn append(&mut self, later: Self) {
         for (name, rows) in later.0 {

@@ -115,12 +115,14 @@ impl DepositBackup {
         let entries = fs::read_dir(replaced.path().join(DEPOSIT_DIRECTORY)).into_iter().flatten();
         let names = entries.flatten().filter(|entry| list_content_files(&entry.path()).count() > 0);
         let mut names = (names.map(|entry| entry.file_name().to_string_lossy().into_owned()))
-            .chain(accounts.iter().map(|(id, _)| id.to_string()));
+            .chain(
+                accounts.iter().filter(|(_, it)| !it.needs_consent()).map(|(id, _)| id.to_string()),
+            );
         Ok(names.any(|name| self.accepted.iter().all(|own| own.id.to_string() != name)))
     }
 
-    /// Stores the deposits in the newly created `directory`.
-    pub fn restore(self, directory: &DataDirectory) -> Result<(), Error> {
+    /// Stores the deposits in the newly created `directory`, which gets the copies of `replaced`.
+    pub fn restore(self, directory: &DataDirectory, replaced: &DataDirectory) -> Result<(), Error> {
         let header = self.own.load_rows(DEPOSITOR)?.pop();
         let mut changes = Changeset::from(self.own);
         self.collections.restore(&mut changes);
@@ -131,7 +133,8 @@ impl DepositBackup {
         for AcceptedDeposit { id, quota_bytes, key } in self.accepted {
             let path = get_deposit_path(directory, id);
             platform::create_durable_directory(&path).add_context("create", &path)?;
-            changes.put(ACCOUNTS, &id, &Account::new(quota_bytes));
+            let has_copies = list_content_files(&get_deposit_path(replaced, id)).next().is_some();
+            changes.put(ACCOUNTS, &id, &Account::from_backup(quota_bytes, has_copies));
             if let Some(key) = key {
                 changes.put(COPY_KEYS, &id, &key);
             }

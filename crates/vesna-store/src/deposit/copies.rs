@@ -120,7 +120,9 @@ impl CustodianStorage for DepositStore {
         let result = self.commit(changes);
         if result.is_ok() {
             self.sources.unsaved_ids.write().remove(&id);
-            if old_account.is_none_or(|old| old.quota_bytes() != account.quota_bytes()) {
+            if old_account
+                .is_none_or(|old| old.needs_consent() || old.quota_bytes() != account.quota_bytes())
+            {
                 super::recovery::update_document(&self.directory);
             }
         } else {

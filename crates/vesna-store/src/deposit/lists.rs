@@ -17,6 +17,7 @@ use super::sources::Sources;
 use super::tables::{RETAINED_LISTS, RetainedList};
 use super::{DepositStore, Location};
 use crate::library::{DepositList, EntryState, ListState};
+use crate::library_state::KeyedHash;
 use crate::{Announcement, Changeset, Collection, DataDirectory, EditionKind, Error};
 
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub(super) struct Lists {
     histories: HashMap<Series, History>,
     /// The shards of the catalogs in `current`, and whether a newest edition names each.
     shards: BTreeMap<ContentHash, bool>,
+    /// The excluded contents that the user keeps listed. No shard waits for them.
+    kept_contents: Vec<KeyedHash>,
     /// The rows of [`RETAINED_LISTS`].
     retained: BTreeMap<ContentHash, RetainedList>,
     /// The tree of the list whose chunk was last read.
@@ -112,6 +115,12 @@ impl Lists {
         self.current.get(hash).is_some_and(|list| self.histories[&list.into()].newest == *hash)
     }
 
+    /// Returns whether `list` has the files of the oldest edition of its series, which is the served one.
+    fn repeats_oldest(&self, list: &DepositList) -> bool {
+        let oldest = &self.current[&self.histories[&list.into()].oldest];
+        oldest.file.hash != list.file.hash && oldest.members == list.members
+    }
+
     /// Returns the first edition of each title that the target of the redirect `file` has signed.
     /// Without them, the redirect would break the stable links. It skips an earlier edition that the
     /// custodian would never release.
@@ -129,6 +138,7 @@ impl Lists {
                 && !edition.kind.is_statement()
                 && (list.state == ListState::Complete
                     || !list.replaces.is_empty()
+                    || (list.state == ListState::Incomplete && self.repeats_oldest(list))
                     || self.is_newest(&edition.hash))
                 && titles.insert(edition.title)
             {
@@ -175,9 +185,16 @@ impl DepositStore {
         let _ = self.commit(changes);
         self.retain_shards();
 
+        self.lists.kept_contents = self.sources.library.list_kept_contents();
+        let have_members_changed = self.lists.kept_contents != old.kept_contents;
         let mut hashes = self.lists.list_hashes();
         hashes.retain(|hash| {
-            self.lists.shards.get(hash).is_none_or(|is_new| old.shards.get(hash) != Some(is_new))
+            have_members_changed
+                || self
+                    .lists
+                    .shards
+                    .get(hash)
+                    .is_none_or(|is_new| old.shards.get(hash) != Some(is_new))
         });
         hashes.extend(old.shards.keys().filter(|hash| !self.lists.shards.contains_key(hash)));
         hashes.extend(old.order.iter().filter(|hash| !self.lists.current.contains_key(hash)));
@@ -240,11 +257,12 @@ impl DepositStore {
         let shards = self.sources.catalogs.shards()?;
         let content = shards.read_content(hash).ok()?;
         // A node of the index is deposited as a shard, and so is released only with its members.
-        let members = if IndexNode::has_prefix(&content) {
+        let mut members: Vec<_> = if IndexNode::has_prefix(&content) {
             IndexNode::decode(&content).ok()?.list_members()
         } else {
             Shard::decode(&content).ok()?.files().iter().map(|file| file.hash).collect()
         };
+        members.retain(|member| !self.sources.library.is_kept_listed(member));
         Some(LibraryFile {
             file: shards.get_description(hash)?.file,
             kind: FileKind::Shard,

@@ -60,7 +60,9 @@ pub(super) fn update_document(directory: &DataDirectory) {
         }
         recovery.keys.extend(directory.load_rows(COPY_KEYS)?);
         directory.visit_rows(ACCOUNTS, |id, account| {
-            recovery.quotas.insert(id, account.quota_bytes());
+            if !account.needs_consent() {
+                recovery.quotas.insert(id, account.quota_bytes());
+            }
         })
     });
     if let Err(error) = result {

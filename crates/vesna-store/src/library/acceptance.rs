@@ -16,8 +16,10 @@ use vesna_proto::ContentHash;
 
 use super::cache::ScannedFile;
 use super::file_stat::FileStat;
+use super::former_shares::RootWithdrawal;
 use super::hashing::Progress;
 use super::hidden_names::HiddenNameGuard;
+use super::moves::read_directory_id;
 use super::plan::PreviewedFiles;
 use super::request::{Candidate, Request, RequestKind};
 use super::rules::Rules;
@@ -44,6 +46,9 @@ pub struct Acceptance {
     pub offered: Totals,
     /// The number of paths there that are not, for each reason.
     pub skipped: BTreeMap<OmissionReason, u64>,
+    /// The value for [`ShareOptions::command_id`].
+    #[serde(skip)]
+    pub command_id: u64,
     /// The final progress.
     #[serde(skip)]
     pub progress: IndexProgress,
@@ -119,6 +124,7 @@ impl Library {
         options: ShareOptions,
         client: &dyn CommandClient,
     ) -> Result<Acceptance, Error> {
+        self.restrict_former_paths([&*self.resolve_known_path(path)], RootWithdrawal::Kept)?;
         self.run_request(self.resolve_request(RequestKind::Accept, path, options)?, client)
     }
 
@@ -187,7 +193,9 @@ impl Library {
         self.maintain_collections();
         drop(command);
         self.events.push(Event::LibraryChanged);
-        Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
+        let command_id = request.options.command_id.unwrap_or(request.first_serial);
+        let summary = self.summarize_path(root, share.path, accepted, progress.get_sums());
+        Ok(Acceptance { command_id, ..summary })
     }
 
     /// Accepts the hashed files of `request` in one transaction, and returns their totals.
@@ -196,8 +204,35 @@ impl Library {
         request: &Request,
         shown_files: Option<&PreviewedFiles>,
     ) -> Result<Totals, Error> {
+        let mut totals = Totals::default();
+        if let Some(options) = &request.options.collection {
+            self.publish_accepted_files(&request.root, options, |transaction| {
+                let mut paths = Vec::new();
+                self.stage_acceptance(transaction, request, shown_files, |file| {
+                    totals.add_file(file.stat.size);
+                    paths.push(file.path.clone());
+                })?;
+                Ok(paths)
+            })?;
+        } else {
+            let mut transaction = self.begin_transaction();
+            self.stage_acceptance(&mut transaction, request, shown_files, |file| {
+                totals.add_file(file.stat.size);
+            })?;
+            transaction.commit()?;
+        }
+        Ok(totals)
+    }
+
+    /// Adds the hashed files of `request` to `transaction`, and passes `visit` those that it offers anew.
+    fn stage_acceptance(
+        &self,
+        transaction: &mut Transaction<'_>,
+        request: &Request,
+        shown_files: Option<&PreviewedFiles>,
+        mut visit: impl FnMut(&HashedFile),
+    ) -> Result<(), Error> {
         let root = &request.root;
-        let mut transaction = self.begin_transaction();
         transaction.is_preemptible = true;
         let files = self.iter_slots(Some(root), |slot| {
             let is_current = slot.facts.observation == Observation::Current;
@@ -212,7 +247,7 @@ impl Library {
         let is_shown = |file: &HashedFile| {
             shown_files.is_none_or(|shown| shown.contains(Path::new(&file.path), file.stat))
         };
-        let (mut accepted, mut devices) = (Totals::default(), ShareDevices::default());
+        let mut devices = ShareDevices::default();
         // `--directory-names` asks for the names of its own path, whatever has moved there.
         let outermost_share = transaction.rules.iter_enclosing_shares(root).last();
         let guarded_root = match outermost_share {
@@ -231,7 +266,7 @@ impl Library {
             {
                 return Err(Error::UnnamedShareMissing { path });
             }
-            accepted.add_file(file.stat.size);
+            visit(&file);
         }
         if request.options.auto == Some(true)
             && let Some(share) = transaction.rules.get_share(root).filter(|share| !share.is_file)
@@ -239,8 +274,7 @@ impl Library {
             let share = ShareRule { is_auto: true, ..share.clone() };
             transaction.rules.insert_share(share);
         }
-        transaction.commit()?;
-        Ok(accepted)
+        Ok(())
     }
 
     /// Scans `root`, and reads its unread files without a quiet period.
@@ -318,7 +352,7 @@ impl Library {
         progress.indexed_file_count = offered.file_count;
         progress.skipped_file_count = skipped.values().sum();
         progress.total_file_count = offered.file_count + progress.skipped_file_count;
-        Acceptance { path, share_path, accepted, offered, skipped, progress }
+        Acceptance { path, share_path, accepted, offered, skipped, command_id: 0, progress }
     }
 }
 
@@ -383,6 +417,7 @@ impl Transaction<'_> {
             modified_ns: file.stat.modified_ns,
             directory_depth: self.rules.get_directory_depth(path),
             is_on_inner_disk: share_device.is_some_and(|device| device != file.stat.device),
+            directory_id: path.parent().and_then(read_directory_id),
         };
         let table = self.library.table.read();
         let slot = table.find_by_path(&file.path);

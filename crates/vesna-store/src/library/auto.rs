@@ -16,6 +16,7 @@ use vesna_proto::ContentHash;
 use super::acceptance::{HashedFile, ShareDevices};
 use super::file_stat::FileStat;
 use super::file_table::FileTable;
+use super::former_shares::RootWithdrawal;
 use super::hidden_names::HiddenNameGuard;
 use super::state::{KnownPath, ShareRule};
 use super::status::Observation;
@@ -107,8 +108,9 @@ impl Library {
         if paths.is_empty() {
             return;
         }
+        let result = self.restrict_former_paths(paths.iter().map(Path::new), RootWithdrawal::Kept);
         let mut transaction = self.begin_transaction();
-        if self.has_suspension() || self.has_unread_withdrawal() {
+        if result.is_err() || self.has_suspension() || self.has_unread_withdrawal() {
             // Any of them may be the copy of a withdrawn file that is not hashed yet.
             return paths.iter().for_each(|path| self.schedule.request_retry(Path::new(path)));
         }

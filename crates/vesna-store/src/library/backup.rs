@@ -1,16 +1,15 @@
 //! The part of a backup that keeps a restored node from offering or trusting more than before.
 
-mod former_shares;
-
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
-use self::former_shares::build_former_shares;
 use super::Library;
 use super::collections::StatementBackup;
+use super::former_shares::{self, build_former_shares};
+use super::rules::Rules;
 use super::state::{
     BACKUP_TABLES, EXCLUSIONS, KEY, PUBLICATIONS, Publication, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
 };
@@ -37,9 +36,8 @@ impl LibraryBackup {
     /// Reads it from a data directory.
     pub fn read(reader: &StateReader) -> Result<Self, Error> {
         let rows = reader.read_tables(&[PUBLICATIONS.name()])?.load_rows(PUBLICATIONS)?;
-        let waiting = rows.into_iter().flat_map(|((), all)| all).filter(|own| !own.is_due);
         let mut backup = Self {
-            publications: waiting.map(|own| Publication { is_restored: true, ..own }).collect(),
+            publications: select_waiting(rows.into_iter().flat_map(|((), all)| all)),
             rows: reader.read_tables(&BACKUP_TABLES)?,
             restrictions: None,
             statements: StatementBackup::read(reader)?,
@@ -102,7 +100,32 @@ impl LibraryBackup {
     }
 }
 
+/// Returns those of `publications` that wait for their times, as a backup holds them.
+fn select_waiting(publications: impl Iterator<Item = Publication>) -> Vec<Publication> {
+    let waiting = publications.filter(|own| !own.is_due);
+    waiting.map(|own| Publication { is_restored: true, ..own }).collect()
+}
+
 impl Library {
+    /// Returns the restrictions that are in force. The database may lack some of them, if the disk
+    /// has damaged or refused their rows since the start.
+    pub fn export_restrictions(&self) -> Result<LibraryBackup, Error> {
+        let rules = self.get_rules();
+        let mut changes = Changeset::default();
+        rules.write_difference(&Rules::default(), &mut changes);
+        changes.put(KEY, &(), &rules.key);
+        for (content, exclusion) in self.table.read().iter_exclusions() {
+            changes.put(EXCLUSIONS, content, exclusion);
+        }
+        let mut rows = Snapshot::from_changes(changes);
+        let former_shares = build_former_shares(&rows)?;
+        rows.retain_tables(&BACKUP_TABLES);
+        let publications = select_waiting(rules.publications.iter().cloned());
+        let mut backup = LibraryBackup { rows, publications, ..LibraryBackup::default() };
+        backup.add_rows(former_shares);
+        Ok(backup)
+    }
+
     /// Keeps the file at `path` with `hash` private until `unix_s`, as a publication in a backup does.
     /// It changes nothing if a publication of this library has that path or that content.
     pub(crate) fn restore_publication(

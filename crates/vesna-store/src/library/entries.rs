@@ -117,6 +117,18 @@ impl Library {
         })
     }
 
+    /// Returns whether `hash` is excluded, and the user has chosen that own catalogs go on listing it.
+    pub(crate) fn is_kept_listed(&self, hash: &ContentHash) -> bool {
+        self.table.read().find_exclusion(hash).is_some_and(|exclusion| exclusion.is_kept_listed)
+    }
+
+    /// Returns the keyed hashes of the contents for which [`Self::is_kept_listed`] holds, in order.
+    pub(crate) fn list_kept_contents(&self) -> Vec<super::keyed_hash::KeyedHash> {
+        let table = self.table.read();
+        let kept = table.iter_exclusions().filter(|(_, exclusion)| exclusion.is_kept_listed);
+        kept.map(|(content, _)| *content).collect()
+    }
+
     /// Records that own catalogs go on listing those of `hashes` that are excluded.
     pub(crate) fn keep_contents_listed(
         &self,

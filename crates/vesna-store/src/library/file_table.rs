@@ -342,11 +342,24 @@ impl FileTable {
         }
     }
 
+    pub(super) fn iter_exclusions(&self) -> impl Iterator<Item = (&KeyedHash, &Exclusion)> {
+        self.exclusions.iter()
+    }
+
     pub(super) fn find_exclusion(&self, hash: &ContentHash) -> Option<&Exclusion> {
         if self.exclusions.is_empty() {
             return None;
         }
         self.exclusions.get(&self.rules.key.hash_content(hash))
+    }
+
+    /// Returns the keyed hash of the last version that has replaced the content of `exclusion`.
+    pub(super) fn find_last_successor(&self, exclusion: &Exclusion) -> Option<KeyedHash> {
+        let find_successor = |key: &KeyedHash| self.exclusions.get(key)?.successor;
+        // Rows from two backups may form a cycle.
+        std::iter::successors(exclusion.successor, find_successor)
+            .take(self.exclusions.len())
+            .last()
     }
 
     /// Returns whether a version that has replaced the content of `exclusion` is withdrawn.

@@ -38,6 +38,7 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
             modified_ns: stat.modified_ns,
             directory_depth: rules.get_directory_depth(&path),
             is_on_inner_disk: false,
+            directory_id: None,
         };
         changes.put(ENTRIES, &EntryPath(path), &entry);
     }

@@ -130,6 +130,7 @@ impl Library {
         options: PublishOptions,
     ) -> Result<PublishOutcome, Error> {
         let _guard = self.publication_retry_time.lock();
+        self.apply_former_restrictions(path)?;
         let path = self.resolve_episode(path)?;
         let scope = CommandScope { root: path.clone(), named_paths: HashSet::new() };
         let _command = self.schedule.start_command(scope);

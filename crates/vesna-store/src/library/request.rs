@@ -41,6 +41,24 @@ pub struct ShareOptions {
     pub preview_id: Option<u64>,
     /// Whether nothing is accepted if the client has disconnected by the end of the hashing.
     pub cancels_on_disconnect: bool,
+    /// The [`super::Acceptance::command_id`] of the first part of a command that accepts several
+    /// paths. A content that an earlier part has replaced may have moved here, and is accepted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub command_id: Option<u64>,
+    /// The collection of the directory that gets the accepted files. They are accepted in the
+    /// transaction that stores its edition, or not at all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub collection: Option<CollectionOptions>,
+}
+
+/// The arguments of [`Library::publish_collection`] beside the directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CollectionOptions {
+    /// The default is that of [`Library::get_default_title`].
+    pub title: Option<String>,
+    /// Whether the user's key signs it.
+    pub sign: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -203,6 +221,8 @@ impl Request {
         }
         let mut exclusion = exclusion.clone();
         exclusion.paths.retain(|path| !self.readmitted_paths.contains(path));
+        exclusion.is_replaced &=
+            self.options.command_id.is_none_or(|id| exclusion.serial < id.max(1));
         (exclusion.covers_copies() && !self.is_named(path)).then_some(exclusion)
     }
 

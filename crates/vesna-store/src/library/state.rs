@@ -1,5 +1,6 @@
 //! The library's tables in the state database. Only `library::transaction` changes them.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -110,6 +111,10 @@ pub struct AcceptedFile {
     /// Whether the file was on a disk that is mounted inside its share.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_on_inner_disk: bool,
+    /// Identifies the file's directory under any later name. It is absent where the file system has
+    /// no lasting identifiers, and in the entries of release 0.3.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_id: Option<NonZeroU32>,
 }
 
 /// A file that is to be accepted, and listed in a signed collection.

@@ -293,6 +293,9 @@ impl Library {
     /// Returns the former paths of `path`, and of the directories below it, that have entries.
     fn list_former_paths(&self, path: &Path) -> Vec<PathBuf> {
         let mut paths = self.get_rules().list_former_paths(path);
+        paths.extend(self.find_former_directories(path));
+        paths.sort_unstable();
+        paths.dedup_by(|path, outer| path.starts_with(outer));
         paths.retain(|path| self.iter_slots(Some(path), |slot| slot.facts.entry).next().is_some());
         paths
     }

@@ -23,6 +23,8 @@ const ALL_FILES: ShareOptions = ShareOptions {
     accepts_flagged: false,
     preview_id: None,
     cancels_on_disconnect: false,
+    command_id: None,
+    collection: None,
 };
 
 impl Fixture {

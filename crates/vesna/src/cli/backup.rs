@@ -122,8 +122,8 @@ pub(super) fn import_backup(data_directory: &Path, arguments: ImportArguments) -
         ));
         if deposit_count > 0 {
             print_notice(format_args!(
-                "It also accepts {} of friends. If you have deleted one since, run `vesna deposit \
-                 delete` again before you confirm that friend.",
+                "It also has {} of friends. One whose recordings are not on this disk waits for \
+                 `vesna deposit accept`, since you may have deleted it.",
                 format_count(deposit_count as u64, "deposit")
             ));
         }

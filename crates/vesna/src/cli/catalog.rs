@@ -155,8 +155,8 @@ fn print_removal_notices(client: &Client, postponed_count: usize) -> Result<()> 
     );
     if postponed_count > 0 {
         print_notice(format_args!(
-            "This edition leaves out {} with a time in `vesna publish --list`, so that the \
-             withdrawal does not wait. After its release, repeat `vesna catalog add`.",
+            "This edition leaves out {} that your custodian's next release lacks, so that the \
+             withdrawal does not wait. After their release, repeat `vesna catalog add`.",
             format_count(postponed_count as u64, "file")
         ));
     }

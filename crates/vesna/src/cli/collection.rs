@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use vesna_node::{CollectionState, EditionListing, EditionStatus, OwnCollection};
+use vesna_node::{
+    CollectionOptions, CollectionState, EditionListing, EditionStatus, OwnCollection, ShareOptions,
+};
 
 use super::collection_text::{describe_collection, is_offered};
 use super::output::{Format, can_prompt, confirm_action, format_count, format_size, print_notice};
@@ -87,7 +89,9 @@ pub(super) fn run_command(
             if is_shared_directory(client, &path)? {
                 client.post::<()>("collections/check", &request)?;
                 let is_asked = share::should_ask(yes, format);
-                let progress = share::accept_files(client, &path, false, is_asked)?;
+                let collection = Some(CollectionOptions { title: request.title.clone(), sign });
+                let options = ShareOptions { collection, ..ShareOptions::default() };
+                let progress = share::accept_files(client, &path, options, is_asked)?;
                 if progress.accepted_file_count > 0 {
                     let files = format_count(progress.accepted_file_count, "file");
                     print_notice(format_args!("Accepted {files}."));

@@ -134,6 +134,8 @@ impl ShareArguments {
             accepts_flagged: self.flagged,
             preview_id: None,
             cancels_on_disconnect: true,
+            command_id: None,
+            collection: None,
         };
         Ok(ShareRequest { path: make_absolute(&self.path)?, options })
     }
@@ -159,8 +161,10 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
                 None => list_outermost_shares(client)?,
             };
             let is_asked = should_ask(yes, format);
+            let mut options = ShareOptions { accepts_flagged: flagged, ..ShareOptions::default() };
             paths.into_iter().try_for_each(|path| {
-                let progress = accept_files(client, &path, flagged, is_asked)?;
+                let progress = accept_files(client, &path, options.clone(), is_asked)?;
+                options.command_id = progress.command_id;
                 report_acceptance(client, &progress, format, is_asked)?;
                 omissions::check_named_file(client, &path)
             })
@@ -205,11 +209,10 @@ fn run_add(
 pub(super) fn accept_files(
     client: &Client,
     path: &Path,
-    accepts_flagged: bool,
+    options: ShareOptions,
     is_asked: bool,
 ) -> Result<ShareProgress> {
-    let options =
-        ShareOptions { accepts_flagged, cancels_on_disconnect: true, ..ShareOptions::default() };
+    let options = ShareOptions { cancels_on_disconnect: true, ..options };
     let mut request = ShareRequest { path: path.to_owned(), options };
     if is_asked {
         preview::confirm_share(client, &mut request, preview::Question::IfPending)?;

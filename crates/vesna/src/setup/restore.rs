@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use vesna_node::{Config, OpenedBackup, RestoreLoss};
-use vesna_store::{Replacement, StateReader};
+use vesna_store::{LibraryBackup, Replacement, RestrictionLoss, StateReader};
 
 use super::{ListenRequest, StartupError, check_no_identity, propose_config};
 use crate::config;
@@ -33,6 +33,8 @@ pub(crate) struct RestorePlan {
     is_mirror_resumed: bool,
     /// In place of a download directory of the backup's that this computer cannot use.
     local_download_directory: PathBuf,
+    /// Those of the replaced node, if it was running.
+    running_restrictions: Option<LibraryBackup>,
 }
 
 impl RestorePlan {
@@ -54,6 +56,7 @@ impl RestorePlan {
                 new: local,
                 is_mirror_resumed: false,
                 local_download_directory,
+                running_restrictions: None,
             });
         };
         let base = config::load_text(data_directory, &text).context("the backup's settings")?;
@@ -108,6 +111,7 @@ impl RestorePlan {
             new,
             is_mirror_resumed: false,
             local_download_directory,
+            running_restrictions: None,
         })
     }
 
@@ -127,6 +131,11 @@ impl RestorePlan {
         if self.new.mirror_quota_bytes == 0 {
             self.new.mirror_quota_bytes = self.get_pending_mirror_quota().unwrap_or(0);
         }
+    }
+
+    /// Keeps `restrictions` of the running node, even if its database has lost their rows.
+    pub(crate) fn set_running_restrictions(&mut self, restrictions: LibraryBackup) {
+        self.running_restrictions = Some(restrictions);
     }
 
     /// Fails if the restore would lose a deposit or the only copy of a publishing key of `replaced`.
@@ -160,9 +169,12 @@ impl RestorePlan {
         replaced: ReplacedState<'_>,
     ) -> Result<usize> {
         self.check_settings()?;
-        if let ReplacedState::Readable(reader) = replaced {
-            reader.repair_database().map_err(vesna_node::Error::from)?;
-        }
+        let loss = match replaced {
+            ReplacedState::Readable(reader) => {
+                self.repair_database(reader).map_err(vesna_node::Error::from)?
+            }
+            ReplacedState::Absent | ReplacedState::Encrypted => None,
+        };
         let replacement =
             Replacement::begin(data_directory, passphrase).map_err(vesna_node::Error::from)?;
         if self.new.mirror_quota_bytes == 0 {
@@ -179,7 +191,7 @@ impl RestorePlan {
             ReplacedState::Absent => check_no_identity(data_directory)?,
             ReplacedState::Readable(reader) => {
                 self.check_replaced_state(reader)?;
-                self.backup.merge(reader)?;
+                self.backup.merge(reader, self.running_restrictions.take())?;
             }
             ReplacedState::Encrypted => {
                 let path = replacement.retain_replaced_state().map_err(vesna_node::Error::from)?;
@@ -202,8 +214,25 @@ impl RestorePlan {
         config::check_writable(data_directory)?;
         config::save_text(replacement.staged().path(), &text)?;
         let friend_count = backup.restore(&replacement)?;
+        if let Some(loss) = loss {
+            loss.restore(replacement.staged()).map_err(vesna_node::Error::from)?;
+        }
         replacement.commit().map_err(vesna_node::Error::from)?;
         Ok(friend_count)
+    }
+
+    /// Salvages the database of `replaced`, and returns its report if the restored node may lack a
+    /// restriction. A running node has lost none since its start.
+    fn repair_database(
+        &self,
+        replaced: &StateReader,
+    ) -> Result<Option<RestrictionLoss>, vesna_store::Error> {
+        if self.running_restrictions.is_some() {
+            let earlier_loss = RestrictionLoss::read(replaced)?;
+            return replaced.repair_database().map(|()| earlier_loss);
+        }
+        replaced.repair_database()?;
+        RestrictionLoss::read(replaced)
     }
 }
 

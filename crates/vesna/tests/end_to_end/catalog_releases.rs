@@ -203,32 +203,62 @@ fn withdrawal_of_a_dropped_episode_reaches_the_earlier_editions_that_a_catalog_l
 }
 
 #[test]
-#[should_panic(expected = "known issue: the released catalog")]
-fn known_issue_removal_from_a_catalog_waits_for_a_missing_file() {
-    let [publisher, custodian, listener] = &start_line();
-    let [catalog_link, _, hash] = release_catalog(publisher, custodian);
-    publisher.expect_success(&["catalog", "add", &publisher.share_file("later.mp3", b"later")]);
-    wait_until_complete(publisher);
-    std::fs::remove_file(publisher.resolve_path("radio/later.mp3")).unwrap();
-    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
-    publisher.expect_success(&["catalog", "remove", &hash]);
-    release_files(publisher, 0);
-    let names = list_names(listener, &[&catalog_link]);
-    assert!(names.contains(&"News".to_owned()));
-    assert_eq!(names, ["News"], "known issue: the released catalog still has the name");
+fn removal_from_a_catalog_waits_for_no_missing_file() {
+    for (path, postponed_count) in [("radio/later.mp3", 1), ("radio/News/1.mp3", 0)] {
+        let [publisher, custodian, listener] = &start_line();
+        let [catalog_link, _, hash] = release_catalog(publisher, custodian);
+        if postponed_count > 0 {
+            publisher.expect_success(&[
+                "catalog",
+                "add",
+                &publisher.share_file("later.mp3", b"later"),
+            ]);
+            wait_until_complete(publisher);
+        }
+        std::fs::remove_file(publisher.resolve_path(path)).unwrap();
+        wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+        let update = publisher.query_json(&["catalog", "remove", &hash]).remove(0);
+        release_files(publisher, 0);
+        assert_eq!(list_names(listener, &[&catalog_link]), ["News"], "{path}");
+        assert_eq!(update["postponed_count"], postponed_count);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the kept file")]
-fn known_issue_kept_withdrawn_file_holds_back_its_catalog() {
-    let [publisher, custodian, listener] = &start_line();
-    let [catalog_link, ..] = release_catalog(publisher, custodian);
-    expect_undecided(publisher, &["share", "remove", "radio/witness.mp3"]);
-    publisher.expect_success(&["catalog", "review", "--keep"]);
-    publisher.expect_success(&["catalog", "add", &publisher.share_file("later.mp3", b"later")]);
+fn removal_from_a_catalog_leaves_out_the_files_beyond_the_next_release() {
+    let [publisher, custodian] = &start_line();
+    let [.., hash] = release_catalog(publisher, custodian);
+    // The default schedule releases 20 files a week.
+    (0..22)
+        .for_each(|number| publisher.write_file(&format!("radio/Later/{number}.mp3"), &[number]));
+    publisher.expect_success(&["share", "add", "radio"]);
+    let hashes = Vec::from_iter((0..22).map(|number| blake3::hash(&[number]).to_string()));
+    let arguments = ["catalog", "add"].into_iter().chain(hashes.iter().map(String::as_str));
+    publisher.expect_success(&Vec::from_iter(arguments));
     wait_until_complete(publisher);
-    publisher.expect_success(&["deposit", "release"]);
-    wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
-    let names = list_names(listener, &[&catalog_link]);
-    assert!(names.contains(&"later.mp3".to_owned()), "known issue: the kept file holds it back");
+    let update = publisher.query_json(&["catalog", "remove", &hash]).remove(0);
+    assert_eq!(update["postponed_count"], 2, "{update}");
+}
+
+#[test]
+fn kept_withdrawn_file_does_not_hold_back_its_catalog() {
+    for is_added_first in [false, true] {
+        let [publisher, custodian, listener] = &start_line();
+        let [catalog_link, ..] = release_catalog(publisher, custodian);
+        let hash = publisher.share_file("later.mp3", b"later");
+        let add_file = || _ = publisher.expect_success(&["catalog", "add", &hash]);
+        if is_added_first {
+            add_file();
+            wait_until_complete(publisher);
+        }
+        expect_undecided(publisher, &["share", "remove", "radio/witness.mp3"]);
+        publisher.expect_success(&["catalog", "review", "--keep"]);
+        if !is_added_first {
+            add_file();
+        }
+        release_files(publisher, 0);
+        let names = list_names(listener, &[&catalog_link]);
+        assert!(names.contains(&"later.mp3".to_owned()), "{names:?}");
+        assert_eq!(crate::deposit_withdrawals::count_stored_files(custodian), 6);
+    }
 }

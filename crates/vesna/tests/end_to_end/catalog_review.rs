@@ -97,7 +97,10 @@ fn withdrawal_of_a_corrected_file_outdates_its_kept_earlier_version() {
     assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
     node.expect_success(&["catalog", "review", "--keep"]);
     node.share_file("News/1.mp3", b"third version");
+    assert!(list_outdated_paths(&node).is_empty());
     rename_file(&node, "radio/News/1.mp3", "radio/News/one.mp3");
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
+    node.expect_success(&["catalog", "review", "--keep"]);
     assert!(list_outdated_paths(&node).is_empty());
     expect_undecided(&node, &["share", "remove", "radio/News/one.mp3"]);
     node.kill();
@@ -105,6 +108,23 @@ fn withdrawal_of_a_corrected_file_outdates_its_kept_earlier_version() {
     assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
     node.expect_success(&["catalog", "review", "--keep"]);
     assert!(list_outdated_paths(&node).is_empty());
+}
+
+#[test]
+fn hidden_directory_of_a_corrected_file_outdates_its_kept_earlier_version() {
+    let (mut node, _) = list_own_files();
+    node.share_file("News/1.mp3", b"second version");
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
+    node.expect_success(&["catalog", "review", "--keep"]);
+    node.kill();
+    node.run(&[]);
+    node.wait_for_indexing();
+    assert!(list_outdated_paths(&node).is_empty());
+    expect_undecided(&node, &["share", "add", "radio", "--no-directory-names"]);
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3", "News/2.mp3 > 2.mp3"]);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    assert_eq!(count_listed_files(&node), 1);
 }
 
 #[test]

@@ -223,6 +223,40 @@ fn correction_in_another_programme_does_not_hold_back_the_redirect_that_a_withdr
 }
 
 #[test]
+fn missing_episode_of_another_programme_does_not_hold_back_the_redirect_that_a_withdrawal_needs() {
+    for has_waiting_episode in [false, true] {
+        let [publisher, custodian, listener] = &start_line();
+        let link = release_programme(publisher, custodian);
+        for name in ["deleted", "present"] {
+            publisher.write_file(&format!("music/{name}.mp3"), name.as_bytes());
+        }
+        publisher.expect_success(&["share", "add", "music"]);
+        publisher.expect_success(&["collection", "create", "music", "--sign"]);
+        wait_until_complete(publisher);
+        publisher.expect_success(&["deposit", "release"]);
+        wait_for_deposit(publisher, "complete", [0, 0, 7, 0]);
+        if has_waiting_episode {
+            publisher.write_file("music/later.mp3", b"later");
+            publisher.expect_success(&["publish", "music/later.mp3", "--at", "in 72h"]);
+        }
+        redirect_key(publisher);
+        fs::remove_file(publisher.resolve_path("music/deleted.mp3")).unwrap();
+        wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+        wait_until_complete(publisher);
+        publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+        wait_until(|| {
+            let files = publisher.expect_success(&["deposit", "files"]);
+            files.lines().any(|line| line.contains("released") && line.contains("vesna-redirect"))
+        });
+        wait_until_complete(publisher);
+        assert_eq!(list_episodes(listener, &link), [1, 3]);
+        let files = publisher.expect_success(&["deposit", "files"]);
+        let is_public = |line: &str| line.contains("released") && line.contains("later.mp3");
+        assert!(!files.lines().any(is_public), "{files}");
+    }
+}
+
+#[test]
 fn episode_that_waits_holds_back_neither_a_redirect_nor_a_withdrawal_after_it() {
     for is_withdrawn in [false, true] {
         let [publisher, custodian, listener] = &start_line();

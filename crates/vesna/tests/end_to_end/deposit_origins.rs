@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use serde_json::json;
 use vesna_proto::mirror::IndexNode;
 
 use crate::api::send_as_owner;
@@ -134,6 +135,23 @@ fn removal_of_a_directory_that_changed_after_a_move_keeps_the_pinned_files_of_an
 }
 
 #[test]
+fn removal_of_a_new_directory_that_was_renamed_keeps_the_pinned_files_of_another() {
+    let [publisher, custodian] = &start_line();
+    deposit_missing_files(publisher, custodian);
+    let [old_path, new_path, private_path] =
+        ["ivanov", "new", "private"].map(|name| publisher.resolve_path("radio").join(name));
+    fs::create_dir(&new_path).unwrap();
+    fs::rename(old_path.join("Эфир present.mp3"), new_path.join("Эфир present.mp3")).unwrap();
+    fs::remove_dir(old_path).unwrap();
+    // Change times advance in ticks of up to 10 ms.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    fs::rename(new_path, private_path).unwrap();
+    publisher.expect_success(&["share", "remove", "radio/private"]);
+    wait_until_complete(publisher);
+    assert_eq!(get_description(publisher, "deleted"), ["released", "ivanov"]);
+}
+
+#[test]
 fn removal_of_a_renamed_directory_withholds_its_pinned_file_and_leaves_its_former_path_usable() {
     let [publisher, custodian] = &start_line();
     deposit_missing_files(publisher, custodian);
@@ -152,6 +170,77 @@ fn removal_of_a_renamed_directory_withholds_its_pinned_file_and_leaves_its_forme
     assert!(!omissions.contains("ivanov"), "{omissions}");
     wait_until_complete(publisher);
     assert_eq!(get_description(publisher, "deleted")[0], "withheld");
+}
+
+#[test]
+fn removal_of_a_renamed_directory_withholds_its_pinned_file_after_changes_and_a_restart() {
+    for change in ["accepted", "emptied", "replaced"] {
+        let [mut publisher, custodian] = start_line();
+        deposit_missing_files(&publisher, &custodian);
+        publisher.stop_process();
+        let [old_path, new_path] =
+            ["ivanov", "private"].map(|name| publisher.resolve_path("radio").join(name));
+        fs::rename(&old_path, &new_path).unwrap();
+        publisher.write_file("radio/private/Эфир later.mp3", b"later");
+        match change {
+            "emptied" => fs::remove_file(new_path.join("Эфир present.mp3")).unwrap(),
+            "replaced" => publisher.write_file("radio/ivanov/Эфир new.mp3", b"new"),
+            _ => {}
+        }
+        publisher.run(&[]);
+        publisher.wait_for_indexing();
+        publisher.stop_process();
+        publisher.run(&[]);
+        publisher.expect_success(&["share", "accept"]);
+        publisher.expect_success(&["share", "remove", "radio/private"]);
+        wait_until_complete(&publisher);
+        assert_eq!(get_description(&publisher, "deleted")[0], "withheld", "{change}");
+        assert_eq!(get_description(&publisher, "older")[0], "released", "{change}");
+    }
+}
+
+#[test]
+fn pinned_file_that_only_a_former_custodian_has_is_not_lost_and_returns_with_it() {
+    let [current, publisher, former] = &start_line();
+    let hash = publisher.share_file("Эфир 1.mp3", b"pinned");
+    publisher.share_file("Эфир 2.mp3", b"present");
+    start_deposit(publisher, former);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+    publisher.expect_success(&["deposit", "pin", &hash]);
+    current.expect_success(&["mirror", "quota", "1"]);
+    publisher.expect_success(&["deposit", "request", "previous"]);
+    wait_until(|| get_status(current)["requests"] == json!(["next"]));
+    fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+    current.expect_success(&["deposit", "accept", "next", "--quota-gb", "0.5"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 1]);
+    assert_eq!(get_status(publisher)["own"]["lost"]["file_count"], 0);
+    assert_eq!(get_description(publisher, "pinned")[0], "withheld");
+
+    publisher.expect_success(&["deposit", "request", "next"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    assert_eq!(search_names(current), ["Эфир 1.mp3", "Эфир 2.mp3"]);
+}
+
+#[test]
+fn restored_custodian_resumes_no_deposit_without_its_copies_until_it_is_accepted() {
+    let [publisher, mut custodian, listener] = start_line();
+    publisher.share_file("Эфир.mp3", b"refused");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    let mut copy = export_to_new_home(&custodian);
+    let id = get_status(&custodian)["stored"][0]["id"].take();
+    custodian.expect_success(&["deposit", "delete", id.as_str().unwrap(), "--yes"]);
+    custodian.kill();
+    import_and_run(&mut copy);
+    assert_eq!(get_status(&copy)["stored"], json!([]));
+    for name in ["previous", "next"] {
+        copy.expect_success(&["friend", "restore", "--direct", name]);
+    }
+    wait_until(|| get_status(&copy)["requests"] == json!(["previous"]));
+    wait_for_deposit(&publisher, "deleted", [1, 0, 0, 0]);
+    copy.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.5"]);
+    wait_until(|| search_names(&listener) == ["Эфир.mp3"]);
 }
 
 #[test]

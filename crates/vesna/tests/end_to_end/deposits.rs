@@ -195,6 +195,8 @@ fn restored_custodian_is_filled_again_and_a_restored_publisher_renames_and_withd
 
     restore_backup(&mut custodian);
     custodian.expect_success(&["mirror", "quota", "1"]);
+    wait_until(|| get_status(&custodian)["requests"] == json!(["previous"]));
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.5"]);
     wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 2);
     wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
 

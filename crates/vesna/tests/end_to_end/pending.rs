@@ -195,7 +195,7 @@ fn renamed_inner_share_does_not_publish_its_hidden_names_without_a_preview() {
 }
 
 #[test]
-fn refused_collection_reports_the_files_that_it_has_accepted() {
+fn refused_collection_accepts_no_file() {
     let node = TestNode::start();
     node.share_file("1.mp3", b"first");
     node.expect_success(&["collection", "create", "radio", "--sign", "--title", "News"]);
@@ -209,7 +209,8 @@ fn refused_collection_reports_the_files_that_it_has_accepted() {
     let mut command = node.build_command(&["collection", "create", "radio"]);
     let output = command.output().unwrap();
     assert!(!output.status.success());
-    assert!(String::from_utf8(output.stderr).unwrap().contains("Accepted 1 file"));
+    assert!(!String::from_utf8(output.stderr).unwrap().contains("Accepted"));
+    assert_eq!(list_public_names(&node), ["/1.mp3"]);
 }
 
 /// Shares `radio`, with a public `evening` and with `guests`, which hides its directory names.
@@ -346,4 +347,23 @@ fn accept_route_refuses_the_options_of_a_share() {
         assert!(error.to_string().contains("need /api/shares/add"), "{error}");
     }
     assert_eq!(list_public_names(&node), ["/1.mp3"]);
+}
+
+#[test]
+fn one_command_accepts_a_file_that_has_moved_to_another_share_and_its_successor() {
+    for is_one_command in [true, false] {
+        let node = TestNode::start();
+        for share in ["a", "b"] {
+            node.write_file(&format!("{share}/latest.mp3"), share.as_bytes());
+            node.expect_success(&["share", "add", share]);
+        }
+        rename_path(&node, "a/latest.mp3", "b/1.mp3");
+        node.write_file("a/latest.mp3", b"successor");
+        if !is_one_command {
+            node.expect_success(&["share", "accept", "a"]);
+        }
+        node.expect_success(&["share", "accept"]);
+        let expected_count = if is_one_command { 3 } else { 2 };
+        assert_eq!(node.query_json(&["share", "files"]).len(), expected_count);
+    }
 }

@@ -318,3 +318,41 @@ fn collection_with_a_refused_title_has_accepted_no_file() {
     node.expect_success(&["collection", "create", "radio/b", "--sign", "--title", "Talks"]);
     assert_eq!(node.query_json(&["status"])[0]["shared_file_count"], 3);
 }
+
+#[test]
+fn collection_with_a_hidden_subdirectory_of_pending_files_has_accepted_no_file() {
+    let node = TestNode::start();
+    node.write_file("radio/1.mp3", b"1");
+    node.write_file("radio/withdrawn.mp3", b"withdrawn");
+    node.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    node.expect_success(&["share", "remove", "radio/withdrawn.mp3"]);
+    node.write_file("radio/2.mp3", b"2");
+    node.write_file("radio/Ivanov/3.mp3", b"3");
+    let arguments = ["collection", "create", "radio", "--sign", "--title", "News"];
+    assert_eq!(node.build_command(&arguments).output().unwrap().status.code(), Some(1));
+    assert_eq!(node.query_json(&["status"])[0]["shared_file_count"], 1);
+
+    // A file that the command would not accept is no reason to refuse it.
+    node.write_file("radio/Ivanov/3.mp3", b"withdrawn");
+    node.build_command(&arguments).output().unwrap();
+    assert_eq!(node.query_json(&["collection", "list"])[0]["file_count"], 2);
+}
+
+#[test]
+fn collection_whose_edition_cannot_be_stored_has_accepted_no_file() {
+    let node = TestNode::start();
+    node.share_file("1.mp3", b"1");
+    let arguments = ["collection", "create", "radio", "--sign", "--title", "News"];
+    let first_serial = node.query_json(&arguments)[0]["serial"].as_u64().unwrap();
+    node.write_file("radio/2.mp3", b"2");
+    // The serial is stored through this temporary file, while the database goes on working.
+    let temporary_path = node.resolve_path("data/publishers.new.vesna");
+    std::fs::create_dir(&temporary_path).unwrap();
+    assert_eq!(node.build_command(&arguments).output().unwrap().status.code(), Some(1));
+    assert_eq!(node.query_json(&["status"])[0]["shared_file_count"], 1);
+
+    std::fs::remove_dir(temporary_path).unwrap();
+    let edition = node.query_json(&arguments).remove(0);
+    assert_eq!(edition["file_count"], 2, "{edition}");
+    assert!(edition["serial"].as_u64() > Some(first_serial));
+}

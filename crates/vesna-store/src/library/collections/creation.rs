@@ -1,5 +1,6 @@
 //! Makes the collection of a shared directory.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,8 +12,9 @@ use super::revision::encode_unsigned;
 use super::storage::{Ending, append_record};
 use crate::collection::{MAX_TITLE_LEN, Signer, check_title, normalize_title};
 use crate::library::cache::ScannedFile;
+use crate::library::rules::Rules;
 use crate::library::transaction::Transaction;
-use crate::library::{Library, ShareOptions};
+use crate::library::{CollectionOptions, Library, ShareOptions};
 use crate::{CollectionMember, Edition, EditionStatus, Error, StableLink};
 
 struct EditionRequest<'a> {
@@ -21,8 +23,10 @@ struct EditionRequest<'a> {
     /// Whether the user has given `title`.
     has_title: bool,
     is_signed: bool,
-    /// The file that `publish` accepts with the edition.
-    episode: Option<CollectionMember>,
+    /// The files that are accepted with the edition.
+    new_members: Vec<CollectionMember>,
+    /// Whether `publish` has named the only one of those.
+    is_episode: bool,
 }
 
 impl Library {
@@ -35,12 +39,13 @@ impl Library {
     ) -> Result<OwnCollection, Error> {
         let root = self.resolve_shared_directory(path)?;
         self.check_collection(&root, title, is_signed)?;
-        self.accept_files(&root, ShareOptions::default(), &|_| {})?;
+        let collection = Some(CollectionOptions { title: title.map(Into::into), sign: is_signed });
+        self.accept_files(&root, ShareOptions { collection, ..ShareOptions::default() }, &|_| {})?;
         self.publish_collection(&root, title, is_signed)
     }
 
     /// Fails if [`Self::publish_collection`] would refuse `title`, or a hidden directory name of an
-    /// offered file. It precedes the acceptance of the pending files, which offers them.
+    /// offered file. It saves hashing the pending files, and asking about them.
     pub fn check_collection(
         &self,
         path: &Path,
@@ -87,11 +92,55 @@ impl Library {
         // An earlier edition must not enter the history with a withdrawn file.
         self.prune_collections()?;
         let created = self.sign_offerings(Ending::Created, |_, offerings| {
-            let request =
-                EditionRequest { root: &root, title: &title, has_title, is_signed, episode: None };
+            let request = EditionRequest {
+                root: &root,
+                title: &title,
+                has_title,
+                is_signed,
+                new_members: Vec::new(),
+                is_episode: false,
+            };
             self.replace_collection(offerings, request)
         })?;
         self.describe_collection(&created).ok_or(Error::NotShared { path: root })
+    }
+
+    /// Like [`Self::publish_collection`], in the transaction in which `accept_files` accepts the
+    /// paths that it returns. If there is none, it makes no edition.
+    pub(in crate::library) fn publish_accepted_files(
+        &self,
+        root: &Path,
+        options: &CollectionOptions,
+        accept_files: impl FnOnce(&mut Transaction<'_>) -> Result<Vec<Arc<OsStr>>, Error>,
+    ) -> Result<(), Error> {
+        let (has_title, is_signed) = (options.title.is_some(), options.sign);
+        let title = options.title.as_deref();
+        let title = &title.map_or_else(|| self.get_default_title(root), normalize_title);
+        self.prune_collections()?;
+        self.sign_offerings(Ending::Created, |transaction, offerings| {
+            self.resolve_shared_directory(root)?;
+            let mut new_members = Vec::new();
+            for path in accept_files(transaction)? {
+                let table = self.table.read();
+                let file = table.find_by_path(&path).and_then(|slot| slot.facts.scanned.clone());
+                drop(table);
+                if let Some(file) = file {
+                    new_members.extend(describe_member(&transaction.rules, root, &file)?);
+                }
+            }
+            if new_members.is_empty() {
+                return Ok(());
+            }
+            let request = EditionRequest {
+                root,
+                title,
+                has_title,
+                is_signed,
+                new_members,
+                is_episode: false,
+            };
+            self.replace_collection(offerings, request).map(drop)
+        })
     }
 
     /// Signs the next edition of the programme of `root` with the file that `accept_file` returns,
@@ -105,14 +154,16 @@ impl Library {
         self.sign_offerings(Ending::Created, |transaction, offerings| {
             self.resolve_shared_directory(root)?;
             let file = accept_file(transaction)?;
-            let path = name_member(root, file.path())
+            let episode = describe_member(&transaction.rules, root, &file)?
                 .ok_or_else(|| Error::CollectionNotInShare { path: root.to_owned() })?;
-            let depth = transaction.rules.get_directory_depth(file.path());
-            if usize::from(depth) < path.matches('/').count() {
-                return Err(Error::CollectionNeedsDirectoryNames { path: root.to_owned() });
-            }
-            let episode = Some(CollectionMember::from_file(path, &file.to_file_info()));
-            let request = EditionRequest { root, title, has_title: true, is_signed: true, episode };
+            let request = EditionRequest {
+                root,
+                title,
+                has_title: true,
+                is_signed: true,
+                new_members: vec![episode],
+                is_episode: true,
+            };
             self.replace_collection(offerings, request).map(drop)
         })
     }
@@ -123,12 +174,12 @@ impl Library {
         offerings: &mut Vec<Arc<Offering>>,
         request: EditionRequest<'_>,
     ) -> Result<Arc<Offering>, Error> {
-        let EditionRequest { root, title, has_title, is_signed, episode } = request;
+        let EditionRequest { root, title, has_title, is_signed, new_members, is_episode } = request;
         let mut previous =
             offerings.extract_if(.., |offering| offering.path() == Some(root)).last();
         let is_title_approved = self.has_hidden_names(root, title);
         let is_signed = is_signed || previous.as_ref().is_some_and(|old| old.get_own().is_some());
-        let members = self.list_next_members(root, previous.as_deref(), episode)?;
+        let members = self.list_next_members(root, previous.as_deref(), new_members, is_episode)?;
         let mut edition = encode_unsigned(title, &members)?;
         self.check_title(previous.as_deref(), title, has_title, is_title_approved)?;
         let mut corrected_editions = Vec::new();
@@ -240,6 +291,20 @@ impl Library {
         let Signer { key, serial } = self.reserve_edition(title)?;
         Ok((&Edition::sign_files(&key, serial, title, members, listed)?).into())
     }
+}
+
+/// Returns `file` as a member of the collection of `root`, if it has a name there. It fails if
+/// `rules` hide a directory in that name.
+fn describe_member(
+    rules: &Rules,
+    root: &Path,
+    file: &ScannedFile,
+) -> Result<Option<CollectionMember>, Error> {
+    let Some(path) = name_member(root, file.path()) else { return Ok(None) };
+    if usize::from(rules.get_directory_depth(file.path())) < path.matches('/').count() {
+        return Err(Error::CollectionNeedsDirectoryNames { path: root.to_owned() });
+    }
+    Ok(Some(CollectionMember::from_file(path, &file.to_file_info())))
 }
 
 /// Returns the title that consists of the last `name_count` names of `root`.

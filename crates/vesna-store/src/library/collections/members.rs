@@ -36,20 +36,19 @@ impl Library {
         Ok(members)
     }
 
-    /// Returns the offered files below `root`, `episode`, and the files of `previous` that may still
+    /// Returns the offered files below `root`, `new_members`, and the files of `previous` that may still
     /// exist, with the numbers in their names in order.
     pub(super) fn list_next_members(
         &self,
         root: &Path,
         previous: Option<&Offering>,
-        episode: Option<CollectionMember>,
+        new_members: Vec<CollectionMember>,
+        is_episode: bool,
     ) -> Result<Vec<CollectionMember>, Error> {
         let mut members = self.list_members(root)?;
-        let is_episode = episode.is_some();
-        if let Some(episode) = episode {
-            members.retain(|member| member.path != episode.path);
-            members.push(episode);
-        }
+        let new_paths = HashSet::<_>::from_iter(new_members.iter().map(|member| &member.path));
+        members.retain(|member| !new_paths.contains(&member.path));
+        members.extend(new_members);
         let paths: HashSet<_> = members.iter().map(|member| member.path.clone()).collect();
         let hashes: HashSet<_> = members.iter().map(|member| member.hash).collect();
         let listed = previous.filter(|old| old.is_own()).map_or(&[][..], Offering::members);

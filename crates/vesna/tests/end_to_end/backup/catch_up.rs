@@ -122,3 +122,53 @@ fn share_with_another_path_keeps_its_withdrawn_directories_and_hidden_names() {
         assert_eq!(copy.query_json(&["share", "files"]).len(), 3, "{root}");
     }
 }
+
+#[test]
+fn every_acceptance_keeps_the_restrictions_of_a_directory_that_is_copied_in_later() {
+    let mut publisher = TestNode::start();
+    publisher.write_file("radio/private/early.mp3", b"early");
+    publisher.write_file("radio/sources/Ivanov/anonymous.mp3", b"anonymous");
+    publisher.expect_success(&["share", "add", "radio/sources", "--no-directory-names"]);
+    publisher.expect_success(&["share", "add", "radio", "--exclude", "radio/private"]);
+    let source = export_to_new_home(&publisher);
+    publisher.kill();
+    for command in ["auto", "accept", "publish", "add"] {
+        let mut copy = TestNode::new();
+        for name in ["backup", "passphrase.txt"] {
+            copy.write_file(name, &source.read_file(name));
+        }
+        import_and_run(&mut copy);
+        copy.write_file("radio/public.mp3", b"public");
+        let options = if command == "auto" { &["--auto"][..] } else { &[] };
+        copy.expect_success(&[&["share", "add", "radio"], options].concat());
+        let [private_path, unnamed_path] =
+            ["radio/private/inner/later.mp3", "radio/sources/Ivanov/anonymous.mp3"];
+        copy.write_file(private_path, b"later");
+        copy.write_file("radio/private/other.mp3", b"other");
+        copy.write_file(unnamed_path, b"anonymous");
+        let list_files = || copy.query_json(&["share", "files"]);
+        let mut expected = vec!["anonymous.mp3", "public.mp3"];
+        match command {
+            "auto" => {
+                wait_until(|| list_files().iter().any(|file| file["name"] == "anonymous.mp3"));
+                copy.wait_for_indexing();
+            }
+            "accept" => _ = copy.expect_success(&["share", "accept", "--yes"]),
+            "publish" => {
+                copy.expect_failure(&["publish", private_path, "--title", "News"], "share");
+                copy.expect_success(&["publish", unnamed_path, "--title", "News"]);
+            }
+            _ => {
+                for path in [private_path, unnamed_path, "radio"] {
+                    copy.expect_success(&["share", "add", path]);
+                }
+                expected.insert(1, "later.mp3");
+            }
+        }
+        let files = list_files();
+        let mut names = Vec::from_iter(files.iter().map(|file| file["name"].as_str().unwrap()));
+        names.sort_unstable();
+        assert_eq!(names, expected, "{command}");
+        assert!(files.iter().all(|file| !file["directory"].to_string().contains("Ivanov")));
+    }
+}

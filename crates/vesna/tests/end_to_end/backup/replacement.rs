@@ -1,11 +1,13 @@
 //! What the page's restore keeps of the state that it replaces.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Seek, SeekFrom, Write};
 
 use serde_json::{Value, json};
 
-use super::{PASSPHRASE, export_to_new_home, find_friend};
+use super::{PASSPHRASE, export_to_new_home, find_friend, import_and_run};
+use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::downloads::connect_client;
 use crate::harness::{TestNode, start_line, wait_until};
@@ -357,4 +359,86 @@ fn restore_keeps_the_catalog_that_the_mirror_still_follows() {
     node.expect_success(&["mirror", "follow", link.trim()]);
     restore_from_page(&node, &export_to_new_home(&node), json!({})).unwrap();
     assert_eq!(node.query_json(&["mirror", "status"])[0]["catalog"]["title"], "Archive");
+}
+
+/// Overwrites every leaf page of the database of `node` that has `table_name` in it.
+fn damage_table(node: &TestNode, table_name: &str) {
+    const PAGE_LEN: usize = 4096;
+    let database = node.read_file("data/state.vesna");
+    let file = fs::File::options().write(true).open(node.resolve_path("data/state.vesna"));
+    let (mut file, mut damaged_count) = (file.unwrap(), 0);
+    for (index, page) in database.chunks(PAGE_LEN).enumerate().skip(1) {
+        if page[0] != 2 && page.windows(table_name.len()).any(|it| it == table_name.as_bytes()) {
+            file.seek(SeekFrom::Start((index * PAGE_LEN) as u64)).unwrap();
+            file.write_all(&[0; PAGE_LEN]).unwrap();
+            damaged_count += 1;
+        }
+    }
+    assert!(damaged_count > 0, "no page has a row of {table_name}");
+}
+
+#[test]
+fn restore_keeps_the_withdrawals_of_a_damaged_page_or_reports_their_loss() {
+    for is_restarted in [false, true] {
+        let mut node = TestNode::start();
+        let paths = Vec::from_iter((0..400).map(|index| format!("radio/{index}.mp3")));
+        paths.iter().for_each(|path| node.write_file(path, path.as_bytes()));
+        node.write_file("radio/private/a.mp3", b"a");
+        node.expect_success(&["share", "add", "radio"]);
+        let copy = export_to_new_home(&node);
+        node.expect_success(&["share", "remove", "radio/private"]);
+        node.write_file("radio/private/later.mp3", b"later");
+        node.write_file("radio/copy.mp3", b"a");
+        damage_table(&node, "withdrawn_paths");
+        if is_restarted {
+            node.kill();
+            node.run(&[]);
+        }
+
+        restore_with_mirror(&node, &copy);
+        let damage = node.query_json(&["status"]).remove(0)["database_damage"].take();
+        if is_restarted {
+            assert_eq!(damage["effect"], "library_pending", "{damage}");
+            assert_eq!(node.read_file("data/state.damaged.vesna"), b"");
+        } else {
+            let acceptance = node.query_json(&["share", "add", "radio"]).pop().unwrap();
+            assert_eq!(acceptance["indexed_file_count"], paths.len(), "{acceptance}");
+            assert_eq!(damage, Value::Null);
+        }
+    }
+}
+
+#[test]
+fn restore_over_a_forgotten_passphrase_deletes_no_copy_of_a_mirror() {
+    let [mut maintainer, mut mirror] = start_line();
+    let link = create_catalog(&maintainer);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("1.mp3", b"1")]);
+    start_mirror(&mirror, &link);
+    wait_for_mirror(&mirror, "copy_count", 1);
+    wait_for_mirror(&mirror, "is_idle", true);
+    let copy = export_to_new_home(&mirror);
+    let mut successor = export_to_new_home(&maintainer);
+    maintainer.kill();
+    mirror.stop_process();
+    let list_copies = |node: &TestNode| {
+        let entries = fs::read_dir(node.resolve_path("data/mirror")).unwrap().flatten();
+        BTreeSet::from_iter(entries.map(|entry| entry.path()))
+    };
+    let expected_paths = list_copies(&mirror);
+    assert!(expected_paths.len() >= 3, "{expected_paths:?}");
+    mirror.write_file("forgotten.txt", b"forgotten words");
+    mirror.expect_success(&["passphrase", "--new-passphrase-file", "forgotten.txt"]);
+    mirror.run_from_page();
+
+    restore_from_page(&mirror, &copy, json!({})).unwrap();
+    // The first review finds the recording and the edition unlisted.
+    wait_for_mirror(&mirror, "unlisted_count", 2);
+    mirror.stop_process();
+    assert_eq!(list_copies(&mirror), expected_paths);
+    mirror.run(&PASSPHRASE);
+    import_and_run(&mut successor);
+    mirror.expect_success(&["friend", "restore", "--direct", "previous"]);
+    successor.expect_success(&["friend", "restore", "--direct", "next"]);
+    successor.wait_for_friends();
+    assert_eq!(successor.query_json(&["catalog", "restore", &link])[0]["file_count"], 1);
 }

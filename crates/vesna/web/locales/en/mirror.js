@@ -104,7 +104,7 @@ export const MIRROR = {
   "review.applied":
     "The catalog is changed. Listeners see the old names until mirrors have copied it, so leave Vesna running. Each mirror hides at most 5% of its copies, or one file, in 30 days.",
   "review.postponed":
-    "Files that wait for their time and were left out: {count}. After the release, add their programme to the catalog again.",
+    "Files that wait for a later release and were left out: {count}. After the release, add their programme to the catalog again.",
   "error.catalog_entry_not_outdated": "The list has changed. Open it again.",
   "health.title": "Health of your catalog",
   "health.purpose":

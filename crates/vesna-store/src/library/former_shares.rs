@@ -33,27 +33,56 @@ pub(super) fn build_former_shares(snapshot: &Snapshot) -> Result<Changeset, Erro
     Ok(changes)
 }
 
+/// How a command treats the withdrawal of the path that it is given.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RootWithdrawal {
+    /// The command names the path, which ends its withdrawal.
+    Ended,
+    Kept,
+}
+
 impl Library {
-    /// Restricts the paths below `path` as they were in a former share. Call it before `path` is
-    /// previewed or shared. In an existing share, it skips each path with an entry at or below it,
-    /// on which the user has decided since.
-    ///
-    /// A former share stands for `path`, and for each directory above or below it with its name.
+    /// Restricts the paths above and below `path` as they were in a former share. Call it before
+    /// `path` is previewed, shared or published.
     pub fn apply_former_restrictions(&self, path: &Path) -> Result<(), Error> {
-        let (root, rules) = (self.resolve_known_path(path), self.get_rules());
-        if !root.is_dir() {
-            return Ok(());
-        }
+        self.restrict_former_paths([&*self.resolve_known_path(path)], RootWithdrawal::Ended)
+    }
+
+    /// Restricts the paths above, at and below the canonical `roots` as they were in a former share.
+    /// It precedes every acceptance. In an existing share, it skips each path with an entry or a
+    /// publication at or below it, on which the user has decided since.
+    pub(super) fn restrict_former_paths<'a>(
+        &self,
+        roots: impl IntoIterator<Item = &'a Path>,
+        root_withdrawal: RootWithdrawal,
+    ) -> Result<(), Error> {
         let former_roots = self.directory.load_rows(FORMER_SHARES)?;
         if former_roots.is_empty() {
             return Ok(());
         }
-        let share = rules.iter_enclosing_shares(&root).next();
-        let share_root = share.map_or(&root, |share| &share.path);
+        (roots.into_iter())
+            .try_for_each(|root| self.restrict_root(root, root_withdrawal, &former_roots))
+    }
+
+    /// A former share stands for the share of `root`, and for each directory with its name.
+    fn restrict_root(
+        &self,
+        root: &Path,
+        root_withdrawal: RootWithdrawal,
+        former_roots: &[(PathBuf, ())],
+    ) -> Result<(), Error> {
+        let rules = self.get_rules();
+        let share = rules.iter_enclosing_shares(root).next();
+        if share.is_none() && !root.is_dir() {
+            return Ok(());
+        }
+        let share_root = share.map_or(root, |share| &share.path);
         let is_undecided = |path: &Path| {
             let mut has_entry = false;
             if share.is_some() {
                 self.visit_entries(Some(path), |_| has_entry = true);
+                has_entry |= (rules.publications.iter())
+                    .any(|own| !own.is_restored && own.path.starts_with(path));
             }
             !has_entry && rules.get_share(path).is_none()
         };
@@ -61,29 +90,31 @@ impl Library {
         let may_have_moved = former_roots.iter().all(|(former_root, ())| former_root != share_root);
         let (mut withdrawn_paths, mut unnamed_paths) =
             (BTreeSet::new(), BTreeSet::<PathBuf>::new());
-        let entries = WalkDir::new(&root).into_iter();
-        for entry in entries
+        let ancestors = root.ancestors().skip(1).take_while(|path| path.starts_with(share_root));
+        let outer_paths = Vec::from_iter(ancestors.map(|path| (path.to_owned(), true)));
+        let inner_paths = (WalkDir::new(root).into_iter())
             .filter_entry(|it| it.depth() == 0 || rules.get_share(it.path()).is_none())
             .flatten()
-        {
-            let path = entry.path();
-            for (former_root, ()) in &former_roots {
+            .map(|entry| (entry.path().to_owned(), entry.file_type().is_dir()));
+        for (path, is_directory) in outer_paths.into_iter().rev().chain(inner_paths) {
+            let path = path.as_path();
+            for (former_root, ()) in former_roots {
                 let is_anchor = |anchor: &&Path| {
                     anchor != former_root
-                        && ((anchor == share_root && may_have_moved)
+                        && ((*anchor == share_root && may_have_moved)
                             || anchor.file_name() == former_root.file_name())
                 };
                 for anchor in path.ancestors().filter(is_anchor) {
                     let relative_path = path.strip_prefix(anchor).unwrap_or(path);
                     let former_path = PathBuf::from_iter(former_root.iter().chain(relative_path));
-                    if path != root
+                    if (path != root || root_withdrawal == RootWithdrawal::Kept)
                         && rules.is_withdrawn(&former_path)
                         && !rules.is_withdrawn(path)
                         && is_undecided(path)
                     {
                         withdrawn_paths.insert(path.to_owned());
                     }
-                    if entry.file_type().is_dir()
+                    if is_directory
                         && (path != anchor || path.file_name() == former_root.file_name())
                         && !rules.inherits_directory_names(&former_path)
                         && !path.ancestors().any(|outer| unnamed_paths.contains(outer))
@@ -113,7 +144,12 @@ impl Library {
             }
         }
         withdrawn_paths.iter().for_each(|path| transaction.rules.set_withdrawn(path, true));
-        transaction.changed_roots.push(root);
+        let outermost_path = withdrawn_paths
+            .iter()
+            .chain(&unnamed_paths)
+            .filter(|path| root.starts_with(path))
+            .min();
+        transaction.changed_roots.push(outermost_path.map_or(root, |path| path).to_owned());
         transaction.commit()
     }
 }
