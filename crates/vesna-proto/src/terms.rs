@@ -11,6 +11,7 @@
 //! again. The ranking can change freely.
 
 mod date;
+mod enumeration;
 mod fields;
 mod file_text;
 mod inflection;

@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use super::tokens::{Token, TokenKind};
-use super::vocabulary::find_month;
+use super::vocabulary::{find_belarusian_month, find_month};
 use super::word::Word;
 
 /// The numbers that may be years.
@@ -170,5 +170,6 @@ pub(super) fn parse_short_number(token: &Token<'_>) -> Option<u32> {
 }
 
 pub(super) fn parse_month_name(token: &Token<'_>) -> Option<u32> {
-    (token.kind == TokenKind::Word).then(|| find_month(&Word::new(token.text, false)))?
+    let word = (token.kind == TokenKind::Word).then(|| Word::new(token.text, false))?;
+    find_month(&word).or_else(|| find_belarusian_month(&word).filter(|_| !token.is_in_query))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::date::{Date, YEARS};
+use super::enumeration::list_enumerated_numbers;
 use super::fields::list_fields;
 use super::items::{Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_number_markers};
 use super::path_date::find_path_date;
@@ -107,11 +108,11 @@ impl FileText {
         let mut dates = Vec::new();
         for month in BTreeSet::from_iter(self.words.iter().filter_map(find_month)) {
             let own_dates = self.dates.iter().filter(|date| date.month == month);
-            let own_days = Vec::from_iter(own_dates.filter_map(|date| date.day).take(1));
+            let own_days = BTreeSet::from_iter(own_dates.filter_map(|date| date.day));
             let days = match path_date {
                 Some(date) if date.month == month => Vec::new(),
                 _ if own_days.is_empty() => list_numbers(1..=31),
-                _ => own_days,
+                _ => own_days.into_iter().take(MAX_SCATTERED_NUMBER_COUNT).collect(),
             };
             for year in list_numbers(YEARS).into_iter().map(Some).chain([None]) {
                 let days = days.iter().copied().map(Some).chain(year.map(|_| None));
@@ -142,9 +143,17 @@ impl FileText {
                 self.unspaced_runs.push(fold_kana(&join_tokens(run)));
             }
         }
-        for Item { kind, tokens } in group_tokens(&tokens) {
+        let items = group_tokens(&tokens);
+        for (index, &Item { kind, tokens }) in items.iter().enumerate() {
             match kind {
                 ItemKind::Date(found) => {
+                    let Date { year, month, day } = found.date;
+                    let days = day.map(|day| list_enumerated_numbers(&items, index, day));
+                    let dates = days
+                        .into_iter()
+                        .flatten()
+                        .filter_map(|day| Date::new(year, month, Some(day)));
+                    self.dates.extend(dates.flat_map(Date::list_generalizations));
                     self.dates.extend(found.date.list_generalizations());
                     self.numbers.extend(found.date.year.map(|year| year.to_string()));
                     if found.is_certain {
@@ -152,6 +161,8 @@ impl FileText {
                     }
                 }
                 ItemKind::Part(part) => {
+                    let numbers = list_enumerated_numbers(&items, index, part.number);
+                    self.parts.extend(numbers.into_iter().map(|number| Part { number, ..part }));
                     self.parts.push(part);
                     self.numbers.push(part.number.to_string());
                 }

@@ -64,6 +64,7 @@ impl Query {
     pub fn parse(text: &str) -> Self {
         let text = normalize_text(text);
         let mut tokens = split_tokens(&text, true);
+        tokens.iter_mut().for_each(|token| token.is_in_query = true);
         remove_number_markers(&mut tokens);
         let items = group_tokens(&tokens);
         let mut conditions: Vec<Condition> = (items.iter().enumerate())

@@ -23,6 +23,8 @@ pub(super) struct Token<'a> {
     pub(super) separator: &'a str,
     /// Whether a full stop follows, as it does an initial.
     pub(super) has_full_stop: bool,
+    /// Whether the text is a query's.
+    pub(super) is_in_query: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -107,7 +109,7 @@ pub(super) fn split_tokens(text: &str, keep_identifiers: bool) -> Vec<Token<'_>>
             let separator = &text[previous_end..start];
             previous_end = start + piece.len();
             let has_full_stop = text[previous_end..].starts_with('.');
-            tokens.push(Token { kind, text: piece, separator, has_full_stop });
+            tokens.push(Token { kind, text: piece, separator, has_full_stop, is_in_query: false });
         }
     }
     tokens

@@ -24,6 +24,23 @@ const MONTHS: [&str; 12] = [
     "декабрь дек грудень грудня грудні december dec",
 ];
 
+/// The Belarusian months that [`MONTHS`] lacks, normalized. A query takes them for ordinary words,
+/// since its terms are part of the protocol.
+const BELARUSIAN_MONTHS: [&str; 12] = [
+    "студзень студзеня студзені",
+    "люты лютага лютым",
+    "сакавік сакавіка сакавіку",
+    "красавік красавіка красавіку",
+    "трауня трауні",
+    "чэрвень чэрвеня чэрвені",
+    "ліпень ліпеня ліпені",
+    "жнівень жніуня жніуні",
+    "верасень верасня верасні",
+    "кастрычнік кастрычніка кастрычніку",
+    "лістапад лістапада лістападзе",
+    "снежань снежня снежні",
+];
+
 /// Each line has the synonyms of one kind of part. The first gives the term.
 const LABELS: [&str; 19] = [
     "часть ч частина part pt",
@@ -86,6 +103,9 @@ const ORDINAL_SUFFIXES: &str = "й я е х м ю ый ий ой ая ое ые 
 const STOP_WORDS: &str =
     "в во для з за и из к на о об от по про с со у і від зі із зо та аб пра са s";
 
+/// Words between the first and the last value of a range, or between those of a list.
+const CONJUNCTIONS: &str = "и і й та по па до and to";
+
 /// The names of Latin letters in Cyrillic, of which `Бибиси` and `Сиэнэн` consist.
 const LETTER_NAMES: &str = "эй би си ди эф джи эйч ай джей кей эл эм эн пи кью ар эс ти ви экс";
 
@@ -141,6 +161,13 @@ pub(super) fn find_month(word: &Word) -> Option<u32> {
     TABLE.find(word).map(|index| index as u32 + 1)
 }
 
+/// Returns the month that `word` names only in Belarusian, from 1 to 12.
+pub(super) fn find_belarusian_month(word: &Word) -> Option<u32> {
+    let has_word = |line: &&str| line.split(' ').any(|name| name == word.text);
+    let index = BELARUSIAN_MONTHS.iter().position(has_word)?;
+    find_month(word).is_none().then_some(index as u32 + 1)
+}
+
 pub(super) fn find_label(word: &Word) -> Option<Label> {
     static TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(&LABELS));
     TABLE.find(word).map(Label)
@@ -175,6 +202,10 @@ pub(super) fn is_year_word(word: &Word) -> bool {
 
 pub(super) fn is_number_word(word: &Word) -> bool {
     NUMBER_WORDS.split(' ').any(|number_word| number_word == word.text)
+}
+
+pub(super) fn is_conjunction(word: &Word) -> bool {
+    CONJUNCTIONS.split(' ').any(|conjunction| conjunction == word.text)
 }
 
 pub(super) fn is_ordinal_suffix(word: &Word) -> bool {
