@@ -863,6 +863,14 @@ def test_port_mapping_without_tcp_is_reported(network: Network) -> None:
     assert anna.get_status()["port_mapping"].get("tcp_failure")
 
 
+def test_port_mapping_skips_the_unused_connections_of_a_router(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock(unused_count=2)
+    anna.start(port_mapping=True)
+    wait_for_mapping(anna)
+    assert len(anna.router.list_port_mappings()) == 2
+
+
 def test_port_mapping_ignores_the_http_proxy(network: Network) -> None:
     anna = network.add_home_host("anna")
     anna.router.start_upnp_mock()

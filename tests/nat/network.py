@@ -150,7 +150,9 @@ class Router(Namespace):
         chain = self.run("nft", "list", "chain", "inet", "router", "input")
         return sum(map(int, re.findall(r"packets (\d+)", chain)))
 
-    def start_upnp_mock(self, removal_delay_s: float = 0, refused_protocol: str = "") -> None:
+    def start_upnp_mock(
+        self, removal_delay_s: float = 0, refused_protocol: str = "", unused_count: int = 0
+    ) -> None:
         self.spawn(
             sys.executable,
             "-B",
@@ -159,6 +161,7 @@ class Router(Namespace):
             self.public_ip,
             str(removal_delay_s),
             refused_protocol,
+            str(unused_count),
         )
         wait_until(lambda: ":1900" in self.run("ss", "-uln"), "the UPnP mock listens")
 

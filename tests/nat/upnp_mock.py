@@ -1,4 +1,5 @@
-"""The UPnP gateway of a test router: upnp_mock.py LAN_IP PUBLIC_IP REMOVAL_DELAY_S REFUSED_PROTOCOL.
+"""The UPnP gateway of a test router: upnp_mock.py LAN_IP PUBLIC_IP REMOVAL_DELAY_S REFUSED_PROTOCOL
+UNUSED_COUNT. It lists that many connections without an address before its own.
 
 It runs in the router's namespace, and turns port mappings into nftables rules.
 """
@@ -12,7 +13,7 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-LAN_IP, PUBLIC_IP, REMOVAL_DELAY_S, REFUSED_PROTOCOL = sys.argv[1:]
+LAN_IP, PUBLIC_IP, REMOVAL_DELAY_S, REFUSED_PROTOCOL, UNUSED_COUNT = sys.argv[1:]
 HTTP_PORT = 5000
 SERVICE = "urn:schemas-upnp-org:service:WANIPConnection:1"
 
@@ -35,8 +36,13 @@ def format_action(action, names):
 
 
 DOCUMENTS = {
-    "/root.xml": f"<root><device><serviceList><service><serviceType>{SERVICE}</serviceType>"
-    "<SCPDURL>/schema.xml</SCPDURL><controlURL>/control</controlURL></service></serviceList></device></root>",
+    "/root.xml": "<root><device><serviceList>"
+    + "".join(
+        f"<service><serviceType>{SERVICE}</serviceType><SCPDURL>/schema.xml</SCPDURL>"
+        f"<controlURL>{path}</controlURL></service>"
+        for path in ["/unused"] * int(UNUSED_COUNT) + ["/control"]
+    )
+    + "</serviceList></device></root>",
     "/schema.xml": "<scpd><actionList>"
     + "".join(format_action(*item) for item in ARGUMENT_NAMES.items())
     + "</actionList></scpd>",
@@ -51,7 +57,7 @@ class Handler(BaseHTTPRequestHandler):
         action = self.headers["SOAPAction"].strip('"').split("#")[1]
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
         arguments = dict(re.findall(r"<New(\w+)>([^<]*)<", body))
-        if arguments.get("Protocol") == REFUSED_PROTOCOL:
+        if arguments.get("Protocol") == REFUSED_PROTOCOL or self.path == "/unused":
             self.send_error(500)
             return
         if action in ARGUMENT_NAMES:

@@ -1,7 +1,7 @@
 //! Decides when to flood a beacon for a friend whose link is down.
 //!
 //! A beacon reaches every node, so the budget is the whole network's. A beacon is sent only after
-//! a change that could make it useful, never on a period, and two limits apply:
+//! a change that could make it useful, or again while an accepted invite is open. Two limits apply:
 //!
 //! - Per link, each unanswered beacon quadruples the time before the next.
 //! - Per network, all waiting nodes share a budget without talking to each other: see [`Ramp`].
@@ -29,8 +29,17 @@ const DIAL_DELAY: Duration = Duration::from_secs(3);
 const MIN_BACKOFF: Duration = Duration::from_secs(5 * 60);
 const MAX_BACKOFF: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// The least time between a beacon and an answer on one link, so that answers do not echo.
+/// The wait after the first beacon of an accepted invite, and the limit up to which it doubles. The
+/// inviter has no address for the acceptor, so it can send none when it starts.
+const MIN_INVITE_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_INVITE_INTERVAL: Duration = Duration::from_secs(20 * 60);
+
+/// The least time between two answers on one link, so that answers do not echo.
 const MIN_ANSWER_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A friend's beacon within this long of a paced one is the answer to it. A later one may show that
+/// the paced one was lost: the friend's ramp takes longer than this.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a beacon may help.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +50,8 @@ pub(crate) enum Trigger {
     LinkLoss,
     /// The friend is known to be waiting: its beacon arrived, or the user accepted its invite.
     FriendWaiting,
+    /// A beacon has just been sent for an accepted invite, whose inviter may be offline.
+    OpenInvite,
 }
 
 pub(crate) struct BeaconSchedule {
@@ -58,7 +69,11 @@ struct LinkState {
     /// When the beacon is sent regardless of the ramp.
     urgent_at: Option<Instant>,
     last_sent_at: Option<Instant>,
+    /// Until when a beacon of the friend's gets no answer.
+    echo_end: Option<Instant>,
     backoff: Duration,
+    /// The wait before the last repeated beacon of an accepted invite.
+    invite_interval: Duration,
 }
 
 impl BeaconSchedule {
@@ -73,9 +88,14 @@ impl BeaconSchedule {
             Trigger::OwnChange => (&mut state.paced_at, Duration::ZERO, state.backoff),
             Trigger::LinkLoss => (&mut state.paced_at, LINK_LOSS_DELAY, state.backoff),
             Trigger::FriendWaiting => (&mut state.urgent_at, DIAL_DELAY, Duration::ZERO),
+            Trigger::OpenInvite => {
+                state.invite_interval =
+                    (state.invite_interval * 2).clamp(MIN_INVITE_INTERVAL, MAX_INVITE_INTERVAL);
+                (&mut state.paced_at, state.invite_interval, Duration::ZERO)
+            }
         };
-        let is_echo = trigger == Trigger::FriendWaiting
-            && state.last_sent_at.is_some_and(|sent_at| now < sent_at + MIN_ANSWER_INTERVAL);
+        let is_echo =
+            trigger == Trigger::FriendWaiting && state.echo_end.is_some_and(|end| now < end);
         if !is_echo {
             let allowed_at = state.last_sent_at.map_or(now, |sent_at| sent_at + interval);
             let due_at = allowed_at.max(now + delay);
@@ -104,11 +124,20 @@ impl BeaconSchedule {
         if self.deadline.is_none_or(|deadline| now < deadline) {
             return None;
         }
-        let link =
-            self.find_due(now, |state| state.urgent_at).or_else(|| self.run_step(now, totals, rng));
+        let urgent_link = self.find_due(now, |state| state.urgent_at);
+        let link = urgent_link.or_else(|| self.run_step(now, totals, rng));
         if let Some(state) = link.and_then(|link| self.links.get_mut(&link)) {
+            let echo_time =
+                if urgent_link.is_some() { MIN_ANSWER_INTERVAL } else { ANSWER_TIMEOUT };
+            state.echo_end = Some(now + echo_time);
             let backoff = (state.backoff * 4).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            *state = LinkState { last_sent_at: Some(now), backoff, ..LinkState::default() };
+            *state = LinkState {
+                last_sent_at: Some(now),
+                backoff,
+                paced_at: None,
+                urgent_at: None,
+                ..*state
+            };
         }
         self.update_deadline();
         link

@@ -153,6 +153,7 @@ impl EventLoop {
             self.searches.remove_ended(&mut self.context);
             self.recent_breaks = RecentBreaks::default();
             self.maintenance_time = now;
+            self.reachability.handle_resume(now, &self.friends);
         }
         self.iteration_count += 1;
         self.traffic.advance(uptime.as_secs(), || {

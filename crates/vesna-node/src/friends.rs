@@ -107,6 +107,11 @@ impl FriendState {
         self.is_linked && !self.is_online && (self.is_established() || !self.record.is_inviter)
     }
 
+    /// Returns whether the user has accepted the friend's invite, which is neither used nor expired.
+    pub(crate) fn is_accepted_invite_open(&self) -> bool {
+        !self.record.is_inviter && !self.is_established() && self.record.link.is_invite_open()
+    }
+
     /// Returns whether the two nodes have ever connected.
     fn is_established(&self) -> bool {
         self.record.link.get_invite_expiry_time().is_none()

@@ -32,6 +32,10 @@ pub(crate) struct StoredUsage {
     /// The IP bytes of the months that the clock showed before, the latest first.
     #[serde(default)]
     other_months: Vec<(Month, u64)>,
+    /// Whether the clock has gone back to `month`, whose count therefore continues that of the first
+    /// of `other_months`.
+    #[serde(default)]
+    is_count_inherited: bool,
     /// The clock's last reading.
     #[serde(default)]
     pub(crate) updated_at_unix_s: u64,
@@ -104,7 +108,8 @@ impl Quota {
         }
     }
 
-    /// Selects the count of the month of `unix_s`. Only a new and later month starts at zero.
+    /// Selects the count of the month of `unix_s`. Only a new and later month starts at zero, and a
+    /// clock that goes back never lowers the count.
     pub(crate) fn set_wall_clock(&mut self, unix_s: u64) {
         let date =
             Offset::UTC.to_datetime(Timestamp::from_second(unix_s as i64).unwrap_or_default());
@@ -114,12 +119,16 @@ impl Quota {
         if month == usage.month {
             return;
         }
-        let used_bytes = match usage.other_months.iter().position(|other| other.0 == month) {
-            Some(index) => usage.other_months.remove(index).1,
-            None if month < usage.month => usage.used_bytes,
-            None => 0,
-        };
-        usage.other_months.insert(0, (usage.month, usage.used_bytes));
+        let index = usage.other_months.iter().position(|other| other.0 == month);
+        let remembered_bytes = index.map(|index| usage.other_months.remove(index).1);
+        let is_return = usage.is_count_inherited && index == Some(0);
+        let kept_bytes = if month < usage.month || is_return { usage.used_bytes } else { 0 };
+        let used_bytes = remembered_bytes.unwrap_or(0).max(kept_bytes);
+        // An inherited count would be out of date when the wrong clock shows that month again.
+        if !usage.is_count_inherited {
+            usage.other_months.insert(0, (usage.month, usage.used_bytes));
+        }
+        usage.is_count_inherited = month < usage.month && index.is_none();
         usage.other_months.truncate(MAX_OTHER_MONTH_COUNT);
         usage.month = month;
         usage.used_bytes = used_bytes;
@@ -159,6 +168,28 @@ mod tests {
         let mut restarted = Quota::new(now, quota.to_document());
         restarted.set_wall_clock(MONTH_END_UNIX_S);
         assert_eq!(restarted.used_bytes(), 700);
+    }
+
+    #[test]
+    fn clock_that_falls_back_to_one_date_repeatedly_keeps_the_count_of_the_true_month() {
+        let now = Instant::now();
+        let mut quota = Quota::new(now, StoredUsage::default());
+        let (january, february) = (MONTH_END_UNIX_S, MONTH_END_UNIX_S + 1);
+        let steps = [
+            (january, 0),
+            (0, 100),
+            (january, 200),
+            (0, 300),
+            (february, 0),
+            (0, 100),
+            (february, 200),
+        ];
+        for (unix_s, expected) in steps {
+            quota = Quota::new(now, quota.to_document());
+            quota.set_wall_clock(unix_s);
+            assert_eq!(quota.used_bytes(), expected);
+            quota.count_traffic(now, 100);
+        }
     }
 
     #[test]

@@ -47,7 +47,7 @@ pub(crate) struct Reachability {
     locator_count: u64,
     /// The node's own IP addresses, local and observed, when they were last known.
     own_ips: BTreeSet<IpAddr>,
-    /// When the node last got a new one after its first.
+    /// When the node last got a new one after its first, or was resumed.
     moved_at: Option<Instant>,
     /// The running look-ups. A resolver that hangs costs one thread for each.
     lookups: HashSet<(LinkId, String)>,
@@ -261,9 +261,24 @@ impl Reachability {
             context.links.confirm_initial_interfaces();
         }
         self.beacons.cancel(link);
-        if friends.count_online_friends() == 1 {
+        // A link on the local network outlasts an outage of the internet, and carries no beacon beyond it.
+        let is_remote = |link: &LinkId| {
+            let status = context.links.get_status(*link).filter(|own| own.offline_reason.is_none());
+            status.is_some_and(|own| {
+                own.address.is_none_or(|address| !Address::Ip(address).is_private())
+            })
+        };
+        let remote_links = friends.iter_states().map(|state| state.get_link()).filter(is_remote);
+        if friends.count_online_friends() == 1 || remote_links.eq([link]) {
             self.look_for_offline_friends(context.now, friends);
         }
+    }
+
+    /// Treats the end of a suspension like a new address. The node has missed its friends' beacons,
+    /// and the links that were up time out one by one, so that none is its first.
+    pub(crate) fn handle_resume(&mut self, now: Instant, friends: &Friends) {
+        self.moved_at = Some(now);
+        self.look_for_offline_friends(now, friends);
     }
 
     pub(crate) fn handle_link_down(&mut self, context: &Context, link: LinkId) {
@@ -304,6 +319,11 @@ impl Reachability {
             } else if let Some(beacon) = context.links.seal_beacon(context.now, link) {
                 context.protocol.send_beacon(context.time, beacon);
                 self.sent_beacon_count += 1;
+                if (friends.iter_states())
+                    .any(|state| state.get_link() == link && state.is_accepted_invite_open())
+                {
+                    self.beacons.schedule(context.now, link, Trigger::OpenInvite);
+                }
             }
         }
     }

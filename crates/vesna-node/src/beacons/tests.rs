@@ -40,6 +40,32 @@ fn link_that_returns_soon_after_a_loss_costs_no_beacon() {
 }
 
 #[test]
+fn open_invite_is_repeated_within_minutes_and_then_three_times_an_hour() {
+    let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
+    let (mut rng, mut times) = (StdRng::seed_from_u64(1), Vec::new());
+    schedule.schedule(start, LINK, Trigger::FriendWaiting);
+    while let Some(now) = schedule.poll_timeout().filter(|&now| now < start + MAX_BACKOFF) {
+        if schedule.poll_beacon(now, QueryTotals::default(), &mut rng).is_some() {
+            times.push((now - start).as_secs());
+            schedule.schedule(now, LINK, Trigger::OpenInvite);
+        }
+    }
+    assert!(times[1] < 125 && (65..=76).contains(&times.len()), "{times:?}");
+    assert!(times.is_sorted_by(|earlier, later| later - earlier < 22 * 60), "{times:?}");
+}
+
+#[test]
+fn beacon_of_a_friend_that_has_missed_ours_is_answered() {
+    for (delay_s, expected_count) in [(8, 0), (45, 1)] {
+        let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
+        schedule.schedule(start, LINK, Trigger::OwnChange);
+        let sent_at = start + collect_beacon_times(&mut schedule, start)[0];
+        schedule.schedule(sent_at + Duration::from_secs(delay_s), LINK, Trigger::FriendWaiting);
+        assert_eq!(collect_beacon_times(&mut schedule, start).len(), expected_count);
+    }
+}
+
+#[test]
 fn answer_is_not_answered() {
     let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
     schedule.schedule(start, LINK, Trigger::FriendWaiting);
