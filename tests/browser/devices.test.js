@@ -51,6 +51,7 @@ const SCOPE = [
   "GET /api/playback",
   "POST /api/playback",
   "PUT /api/playback/{hash}",
+  "GET /api/playback/{hash}/timeline",
   "GET /api/content/{hash}",
   "GET /api/content/stream/{hash}",
 ];

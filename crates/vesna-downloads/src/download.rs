@@ -184,6 +184,17 @@ pub struct Playback {
     pub serial: u64,
 }
 
+/// What a player cannot tell from the headers of a recording.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timeline {
+    /// The timestamp of the first sample in seconds, which is above 0 in a capture of a broadcast.
+    pub start_s: f64,
+    /// The playing time in seconds, or 0 if it is unknown or the headers have it.
+    pub duration_s: f64,
+    /// Whether it is a chain of Ogg streams, of which a browser may play only the first.
+    pub is_chained: bool,
+}
+
 /// What is at the path of a download.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -32,7 +32,7 @@ pub use collection::{
 };
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
-    Playback, Presence,
+    Playback, Presence, Timeline,
 };
 pub use entry::Removal;
 pub use machine::{

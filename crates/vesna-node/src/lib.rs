@@ -76,7 +76,7 @@ pub use vesna_deposit::{
 };
 pub use vesna_downloads::{
     CollectionSummary, Deletion, Download, DownloadFailure, DownloadState, FailureCause, Label,
-    Membership, NewRequest, Playback, Presence, Removal, Selection,
+    Membership, NewRequest, Playback, Presence, Removal, Selection, Timeline,
 };
 pub use vesna_link::{Proxy, Transport};
 pub use vesna_migrate::has_old_files;

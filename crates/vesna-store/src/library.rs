@@ -61,6 +61,7 @@ mod successors;
 mod suspension;
 mod tags;
 pub(crate) mod term_index;
+mod timeline;
 mod transaction;
 mod unindexed_copies;
 mod walk;

@@ -6,7 +6,9 @@ use vesna_proto::ContentHash;
 
 use crate::command::Command;
 use crate::downloads::{StreamRead, StreamToken};
-use crate::{Download, DownloadState, Error, Handle, NewRequest, Playback, Reply, StreamBlock};
+use crate::{
+    Download, DownloadState, Error, Handle, NewRequest, Playback, Reply, StreamBlock, Timeline,
+};
 
 /// Reads a file that is held or being downloaded. It starts no download.
 ///
@@ -55,6 +57,19 @@ impl Handle {
             Some(download) => Ok(Some(download)),
             None => Ok(self.start_downloads(vec![request]).await?.pop()),
         }
+    }
+
+    /// Returns the timeline of the recording `hash`, or `None` until all of it is on the disk.
+    pub fn read_timeline(&self, hash: ContentHash) -> Reply<Option<Timeline>> {
+        self.run_procedure(move |handle| {
+            let is_saved = |download: Download| download.state == DownloadState::Completed;
+            if handle.is_network_only
+                && !handle.find_playable_download(hash).wait()?.is_some_and(is_saved)
+            {
+                return Ok(None);
+            }
+            Ok(handle.get_library().wait()?.read_timeline(&hash))
+        })
     }
 
     /// Protects a prefetched file with `hash` from deletion, and returns its download if it has one.

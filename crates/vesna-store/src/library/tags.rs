@@ -13,6 +13,7 @@ use std::path::Path;
 
 use positioned_io::ReadAt;
 use serde::{Deserialize, Serialize};
+use vesna_downloads::Timeline;
 use vesna_proto::Tags;
 
 pub use self::disclosure_kind::DisclosureKind;
@@ -21,6 +22,7 @@ pub(super) use self::reader::TagReader;
 pub use self::reader::{isolate_tag_parsers, serve_tag_requests};
 use crate::legacy_text::{RUSSIAN_ENCODINGS, detect_encoding, has_russian_syllable};
 use crate::panic::catch_panic;
+use crate::regular_file::open_untracked;
 
 /// The longest tag that is kept, in bytes. A hit carries less, and memory is per file.
 const MAX_TAG_LEN: usize = 1024;
@@ -90,6 +92,12 @@ impl Field {
             key => Some(DisclosureKind::from_key(key).map_or(OTHER_TEXT, Self::Disclosure)),
         }
     }
+}
+
+/// Returns the timeline of the recording at `path`, or `None` if that cannot be opened.
+pub(super) fn read_timeline(path: &Path) -> Option<Timeline> {
+    let file = open_untracked(path).ok()?;
+    Some(catch_panic(|| containers::read_timeline(&file)).flatten().unwrap_or_default())
 }
 
 /// Returns the tags of `file`, if it is in a known audio format and has any, and its disclosures.

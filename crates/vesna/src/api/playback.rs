@@ -11,7 +11,7 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentHash, ContentStream, Download, Error, Playback};
+use vesna_node::{ContentHash, ContentStream, Download, Error, Playback, Timeline};
 
 use super::content::{BLOCK_LEN, Part, find_media_type, refuse_range};
 use super::downloads::{DownloadItem, DownloadList};
@@ -42,6 +42,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/content/stream/{hash}", get(get_stream))
         .route("/api/playback", post(start_playback).get(list_begun_downloads))
         .route("/api/playback/{hash}", put(set_playback))
+        .route("/api/playback/{hash}/timeline", get(get_timeline))
 }
 
 pub(super) async fn start_playback(
@@ -67,6 +68,13 @@ pub(super) async fn set_playback(
 ) -> JsonResult<()> {
     let playback = Playback { position_s, duration_s, is_played, ..Playback::default() };
     Ok(Json(app.node.set_playback(hash, playback).await?))
+}
+
+pub(super) async fn get_timeline(
+    app: App,
+    Path(hash): Path<ContentHash>,
+) -> JsonResult<Option<Timeline>> {
+    Ok(Json(app.node.read_timeline(hash).await?))
 }
 
 /// The status waits for the first byte, so that a request which can get none has the cause.

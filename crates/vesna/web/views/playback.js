@@ -26,14 +26,15 @@ let lastSave = Promise.resolve();
 
 /**
  * @param {number} positionSeconds
- * @param {number} durationSeconds Not finite if it is unknown.
+ * @param {import("./media-clock.js").MediaClock} clock
  * @param {boolean} wasPlayed
  * @returns {Playback}
  */
-export function createPlayback(positionSeconds, durationSeconds, wasPlayed) {
+export function createPlayback(positionSeconds, clock, wasPlayed) {
+  const durationSeconds = clock.getDuration();
   const duration_s = Number.isFinite(durationSeconds) ? Math.round(durationSeconds) : 0;
   const maxRestSeconds = Math.min(MAX_REST_SECONDS, MAX_REST_SHARE * duration_s);
-  const isAtEnd = durationSeconds - positionSeconds <= maxRestSeconds;
+  const isAtEnd = clock.isAtEnd(positionSeconds, maxRestSeconds);
   const isKept = !isAtEnd && positionSeconds >= MIN_POSITION_SECONDS;
   const position_s = isKept ? Math.floor(positionSeconds) : 0;
   return { position_s, duration_s, is_played: wasPlayed || isAtEnd };

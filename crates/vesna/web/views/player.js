@@ -20,6 +20,7 @@ import {
   showToast,
 } from "../lib/widgets.js";
 import { formatName } from "./file.js";
+import { MediaClock } from "./media-clock.js";
 import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./playback.js";
 
 /** @import { Download } from "../lib/api.js" */
@@ -33,6 +34,7 @@ import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./
  * @property {Prepare} [prepare]
  * @property {number} [downloadId] Absent for a file that is only in the library.
  * @property {number} [positionSeconds] Absent until the browser has opened the file.
+ * @property {number} [startSeconds] The position at which this attempt has begun.
  * @property {boolean} [isPlayed]
  * @property {boolean} [isPaused] Whether the user has paused it while it had no stream.
  * @property {boolean} [hasFailed]
@@ -94,21 +96,26 @@ export const playerElement = createElement(
 
 /** @type {Track | undefined} */
 let track;
+/** Each track has its own. */
+let clock = new MediaClock(media);
 let savedAt = 0;
 let stallTimer = 0;
 
 media.ontimeupdate = media.onseeking = () => {
   renderPosition();
   // Firefox has no `waiting` event if the data ends during playback.
-  if (!media.paused && !media.seeking && media.currentTime !== track?.positionSeconds) {
+  if (!media.paused && !media.seeking && clock.getPosition() !== track?.positionSeconds) {
     clearStall();
     scheduleStallNotice();
   }
-  if (track && media.readyState > 0 && !media.error) track.positionSeconds = media.currentTime;
+  if (track && media.readyState > 0 && !media.error) track.positionSeconds = clock.getPosition();
   if (performance.now() - savedAt >= SAVE_INTERVAL_MS) void savePosition();
 };
 media.ondurationchange = renderPosition;
-media.onloadedmetadata = () => (media.hidden = media.videoWidth === 0);
+media.onloadedmetadata = () => {
+  media.hidden = media.videoWidth === 0;
+  if (clock.handleMetadata()) clock.seekTo(track?.startSeconds ?? 0);
+};
 media.onplay = () => {
   renderToggle(false);
   void adoptStoredPosition();
@@ -120,9 +127,12 @@ media.onpause = () => {
 };
 media.onwaiting = scheduleStallNotice;
 media.onplaying = media.oncanplay = clearStall;
-media.onended = playNextEpisode;
+media.onended = () => {
+  if (clock.isCutShort()) setText(alert, translate("player.chained"));
+  else void playNextEpisode();
+};
 media.onerror = explainFailure;
-position.oninput = () => (media.currentTime = position.valueAsNumber);
+position.oninput = () => clock.seekTo(position.valueAsNumber);
 position.onchange = () => void savePosition();
 addEventListener("pagehide", () => void savePosition());
 
@@ -221,13 +231,16 @@ async function loadTrack(file, prepare, failed) {
       size,
     });
     downloads.refresh();
+    await readTimeline(own);
     if (own !== track) return;
     own.downloadId = download?.id;
     own.isPlayed = download?.playback?.is_played;
     own.storedSeconds = download?.playback?.position_s ?? 0;
     const isNewest = (failed?.storedSeconds ?? own.storedSeconds) === own.storedSeconds;
     media.src = getStreamUrl(hash);
-    media.currentTime = (isNewest ? failed?.positionSeconds : undefined) ?? own.storedSeconds;
+    const startSeconds = (isNewest ? failed?.positionSeconds : undefined) ?? own.storedSeconds;
+    own.startSeconds = clock.convertStored(startSeconds);
+    clock.seekTo(own.startSeconds);
   } catch (error) {
     if (own === track) showFailure(own, ...describeError(error));
     return;
@@ -235,10 +248,23 @@ async function loadTrack(file, prepare, failed) {
   media.playbackRate = Number(rate.value);
   if (!own.isPaused) togglePlayback();
   const accessTimer = setInterval(() => {
-    if (media.readyState > 0) void checkAccess(own);
+    if (media.readyState > 0) void checkAccess(own).then(() => readTimeline(own));
   }, ACCESS_CHECK_INTERVAL_MS);
   controller.signal.addEventListener("abort", () => clearInterval(accessTimer));
   if (await findNextEpisode()) next.hidden = false;
+}
+
+/**
+ * Gives the clock the timeline of `own` once its file is complete. The next call repeats a failure.
+ * @param {Track} own
+ */
+async function readTimeline(own) {
+  if (own !== track || clock.timeline) return;
+  const path = `/api/playback/${own.file.hash}/timeline`;
+  const timeline = await sendRequest("GET", path).catch(() => null);
+  if (own !== track) return;
+  clock.timeline ??= timeline;
+  renderPosition();
 }
 
 function unloadTrack() {
@@ -248,6 +274,7 @@ function unloadTrack() {
   clearStall();
   setChildren(alert);
   discardMedia();
+  clock = new MediaClock(media);
 }
 
 /** Makes the browser drop the bytes that it has buffered. */
@@ -285,8 +312,8 @@ async function savePosition() {
   const own = track;
   savedAt = performance.now();
   if (own?.downloadId === undefined || own.isReadingPosition || media.readyState === 0) return;
-  const positionSeconds = media.error ? own.positionSeconds : media.currentTime;
-  const playback = createPlayback(positionSeconds ?? 0, media.duration, own.isPlayed ?? false);
+  const positionSeconds = media.error ? own.positionSeconds : clock.getPosition();
+  const playback = createPlayback(positionSeconds ?? 0, clock, own.isPlayed ?? false);
   if (JSON.stringify(playback) === own.savedPlayback) return;
   own.savedPlayback = JSON.stringify(playback);
   own.isPlayed = playback.is_played;
@@ -308,7 +335,7 @@ async function adoptStoredPosition() {
   if (own !== track) return;
   if (download) {
     const { position_s = 0, is_played = false } = download.playback ?? {};
-    if (position_s > 0 && position_s !== own.storedSeconds) media.currentTime = position_s;
+    if (position_s > 0 && position_s !== own.storedSeconds) clock.seekTo(position_s);
     own.isPlayed = is_played;
   }
   if (media.paused) void savePosition().then(refreshPlaybacks);
@@ -440,18 +467,19 @@ function renderToggle(isPaused) {
 }
 
 function skipBackward() {
-  media.currentTime -= SKIP_SECONDS;
+  clock.seekTo(clock.getPosition() - SKIP_SECONDS);
 }
 
 function skipForward() {
-  media.currentTime += SKIP_SECONDS;
+  clock.seekTo(clock.getPosition() + SKIP_SECONDS);
 }
 
 function renderPosition() {
-  const durationSeconds = Number.isFinite(media.duration) ? media.duration : 0;
+  const durationSeconds = Number.isFinite(clock.getDuration()) ? clock.getDuration() : 0;
+  const positionSeconds = clock.getPosition();
   position.max = String(Math.floor(durationSeconds));
-  position.valueAsNumber = Math.floor(media.currentTime);
-  position.ariaValueText = formatClock(media.currentTime);
-  setText(elapsed, formatClock(media.currentTime));
+  position.valueAsNumber = Math.floor(positionSeconds);
+  position.ariaValueText = formatClock(positionSeconds);
+  setText(elapsed, formatClock(positionSeconds));
   setText(duration, formatClock(durationSeconds));
 }

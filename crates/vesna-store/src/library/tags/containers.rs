@@ -17,7 +17,7 @@ use std::fs::File;
 use encoding_rs::UTF_16LE;
 use positioned_io::ReadAt;
 
-pub(super) use self::duration::read_duration;
+pub(super) use self::duration::{read_duration, read_timeline};
 pub(super) use self::id3::{
     find_unread_id3_part, has_ape_header_at_id3v1, has_too_many_id3_frames, list_id3_chunks,
     read_id3v1_tag,

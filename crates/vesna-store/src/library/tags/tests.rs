@@ -546,6 +546,18 @@ fn duration_with_an_unusual_header_is_true_or_absent() {
     assert_eq!(found, cases);
 }
 
+#[test]
+fn timeline_has_the_start_of_a_capture_and_the_duration_of_flac_from_a_pipe() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/durations");
+    let stream = read_timeline(&directory.join("stream.opus")).unwrap();
+    assert_eq!((stream.start_s.round(), stream.duration_s.round()), (3000.0, 8.0));
+    assert!(!stream.is_chained && read_timeline(&directory.join("chain.opus")).unwrap().is_chained);
+
+    let mut bytes = std::fs::read(directory.join("whole.flac")).unwrap();
+    bytes[22..26].fill(0);
+    assert_eq!(parse_tags(&bytes).duration_s, 4);
+}
+
 /// FFmpeg wrote 4 s into each. The MP4 file has its index before its audio.
 #[test]
 fn truncated_file_shows_no_duration() {

@@ -76,6 +76,7 @@ pub(super) fn build_router(app: &Arc<AppState>) -> AppRouter {
         .route("/api/downloads/{id}/next", get(find_next_episode))
         .route("/api/playback", get(list_begun_downloads).post(start_playback))
         .route("/api/playback/{hash}", put(playback::set_playback))
+        .route("/api/playback/{hash}/timeline", get(playback::get_timeline))
         .route("/api/content/{hash}", get(get_content))
         .route("/api/content/stream/{hash}", get(playback::get_stream))
         .layer(DefaultBodyLimit::max(MAX_BODY_LEN))

@@ -3,10 +3,11 @@
 use std::fs::File;
 
 use positioned_io::ReadAt;
+use vesna_downloads::Timeline;
 
 use super::mpeg::read_mpeg_duration;
 use super::offsets::read_array;
-use super::truncation::is_truncated;
+use super::truncation::{is_truncated, read_undeclared_flac_duration};
 use super::{Element, OggPage, iter_ogg_pages, take_integer};
 
 /// The longest Ogg page, in bytes.
@@ -18,24 +19,43 @@ pub(in crate::library::tags) fn read_duration(file: &File) -> Option<f64> {
         return Some(0.0);
     }
     match &read_array::<8>(file, 0)? {
-        [b'O', b'g', b'g', b'S', ..] => read_ogg_duration(file),
         // The header of a fragmented file covers only the samples before the first fragment.
         [.., b'f', b't', b'y', b'p'] => {
             Element::from_file(file, 0).iter_boxes(b"moof").next().map(|_| 0.0)
         }
-        _ => read_mpeg_duration(file),
+        _ => read_timeline(file).map(|timeline| timeline.duration_s),
     }
 }
 
+/// Returns the timeline of an Ogg, FLAC or MPEG `file`, unless its headers have that. It uses no
+/// library, no recursion and a fixed amount of memory, so the node's own process may call it.
+pub(in crate::library::tags) fn read_timeline(file: &File) -> Option<Timeline> {
+    if read_array(file, 0) == Some(*b"OggS") {
+        return read_ogg_timeline(file);
+    }
+    let duration_s = read_undeclared_flac_duration(file).or_else(|| read_mpeg_duration(file))?;
+    Some(Timeline { duration_s, ..Timeline::default() })
+}
+
 /// A recording of a live stream starts at any position, and may be a chain of several streams.
-fn read_ogg_duration(file: &File) -> Option<f64> {
+fn read_ogg_timeline(file: &File) -> Option<Timeline> {
     let first_pages: Vec<OggPage<'_>> =
         iter_ogg_pages(file, 0).take_while(|page| page.is_first).collect();
     let last_page = find_last_ogg_page(file)?;
     if first_pages.iter().all(|page| page.serial != last_page.serial) {
-        return Some(0.0);
+        let start_s =
+            read_ogg_start(file, &first_pages).map_or(0.0, |(start, rate)| start as f64 / rate);
+        return Some(Timeline { start_s, duration_s: 0.0, is_chained: true });
     }
-    let [first_page] = &first_pages[..] else { return None };
+    let (start, sample_rate) = read_ogg_start(file, &first_pages)?;
+    let sample_count = last_page.granule_position.saturating_sub(start).max(0);
+    let [start_s, duration_s] = [start, sample_count].map(|count| count as f64 / sample_rate);
+    Some(Timeline { start_s, duration_s, is_chained: false })
+}
+
+/// Returns the position of the first sample and the sample rate, unless the stream starts at 0.
+fn read_ogg_start(file: &File, first_pages: &[OggPage<'_>]) -> Option<(i64, f64)> {
+    let [first_page] = first_pages else { return None };
     let header = first_page.body.read_body()?;
     let sample_rate = match header.split_first_chunk()? {
         (b"OpusHea", _) => 48_000,
@@ -51,8 +71,7 @@ fn read_ogg_duration(file: &File) -> Option<f64> {
     if first_end <= 31 * sample_rate as i64 {
         return None;
     }
-    let start = first_end.saturating_sub(second_end - first_end);
-    Some(last_page.granule_position.saturating_sub(start).max(0) as f64 / sample_rate as f64)
+    Some((first_end.saturating_sub(second_end - first_end), sample_rate as f64))
 }
 
 fn find_last_ogg_page(file: &File) -> Option<OggPage<'_>> {

@@ -42,19 +42,47 @@ fn parse_sized_matroska_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
 }
 
 /// FLAC declares a number of samples and no length, so the end of the file is searched for the
-/// frame with the last sample.
+/// frame with the last sample. A number of 0 is unknown.
 fn lacks_last_flac_frame(file: &File, start: u64, size: u64) -> Option<bool> {
+    let FlacEnd { sample_count, frame_ends, .. } = read_flac_end(file, start, size)?;
+    (sample_count > 0).then(|| !frame_ends.contains(&sample_count))
+}
+
+/// Returns the duration in seconds of a FLAC file that declares none, as one from a pipe does.
+pub(super) fn read_undeclared_flac_duration(file: &File) -> Option<f64> {
+    let (start, size) = (find_id3_end(file).unwrap_or(0), file.metadata().ok()?.len());
+    read_array::<4>(file, start).filter(|signature| signature == b"fLaC")?;
+    let FlacEnd { sample_rate, max_block_size, frame_ends, .. } = read_flac_end(file, start, size)
+        .filter(|own| own.sample_count == 0 && own.sample_rate > 0)?;
+    // Audio can look like a header by chance, but hardly like that of the next frame.
+    let is_next =
+        |&&[previous, end]: &&[u64; 2]| previous < end && end - previous <= max_block_size;
+    let [_, sample_count] = frame_ends.array_windows().rfind(is_next)?;
+    Some(*sample_count as f64 / sample_rate as f64)
+}
+
+/// What the header of a FLAC file declares, and what its last frames say.
+struct FlacEnd {
+    sample_rate: u64,
+    sample_count: u64,
+    max_block_size: u64,
+    /// The number of samples up to the end of each of the last frames.
+    frame_ends: Vec<u64>,
+}
+
+fn read_flac_end(file: &File, start: u64, size: u64) -> Option<FlacEnd> {
     let stream_info = read_array::<18>(file, start + 8)?;
     let max_block_size = parse_big_endian(&stream_info[2..4]);
+    let sample_rate = parse_big_endian(&stream_info[10..13]) >> 4;
     let sample_count = parse_big_endian(&stream_info[13..]) & ((1 << 36) - 1);
     let end = find_ape_start(file, size).unwrap_or(size);
     // Uncompressed, a sample takes at most 4 bytes in each of 8 channels.
     let tail_len = (32 * max_block_size + 2 * ID3V1_LEN).min(MAX_ELEMENT_LEN);
     let tail = Element { end, ..Element::from_file(file, end.saturating_sub(tail_len)) };
     let tail = tail.read_body()?;
-    let is_last_frame =
-        |offset| parse_flac_frame_end(&tail[offset..], max_block_size) == Some(sample_count);
-    Some(!(0..tail.len()).rev().any(is_last_frame))
+    let parse_frame = |offset| parse_flac_frame_end(&tail[offset..], max_block_size);
+    let frame_ends = (0..tail.len()).filter_map(parse_frame).collect();
+    Some(FlacEnd { sample_rate, sample_count, max_block_size, frame_ends })
 }
 
 /// Returns the number of samples up to the end of the frame whose header starts `bytes`.
