@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readdir, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
 import {
   PHONE,
   checkLayout,
@@ -80,6 +81,25 @@ test("a stable link lists the episodes, and one of them is fetched and followed"
   await clickButton(page, "Follow");
   await page.locator(".edition").getByRole("button", { name: "Stop following" }).waitFor();
   await checkLayout(page, "edition");
+  await page.close();
+});
+
+test("a followed programme gets its mark when its publisher is added", async () => {
+  await listener.runCommand("publisher", "remove", "Архив");
+  const page = await openPage(listener);
+  const row = findRow(page, TITLE).filter({ visible: true });
+  await row.first().waitFor();
+  assert.equal(await row.getByText("Архив").count(), 0);
+  await openView(page, "library");
+  await clickButton(page, ENGLISH["publishers.title"]);
+  const dialog = page.getByRole("dialog");
+  await dialog.getByLabel(ENGLISH["publishers.name"], { exact: true }).fill("Архив");
+  await dialog.getByLabel(ENGLISH["publishers.key"], { exact: true }).fill(link);
+  await clickButton(dialog, ENGLISH["publishers.add"]);
+  await findRow(dialog, "Архив").waitFor();
+  await page.keyboard.press("Escape");
+  await openView(page, "search");
+  await row.getByText("Архив").first().waitFor();
   await page.close();
 });
 

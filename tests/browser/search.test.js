@@ -103,7 +103,7 @@ test("searches that wait for an entry leave the other tabs a connection", async 
       firstPage.evaluate((address) => void window.open(address, "_blank", "noopener"), url),
     ]);
     await submitSearch(page, `Сахаров ${tabCount}`);
-    await page.getByText("the search has not left this computer").waitFor({ timeout: 30_000 });
+    await page.getByText("the search cannot reach the network").waitFor({ timeout: 30_000 });
   }
   await firstPage.close();
 });
@@ -192,7 +192,7 @@ test("an empty list names the word to correct, and differs from being offline", 
   const [page, offlinePage] = [await openPage(anna), await openPage(loner)];
   await submitSearch(page, "Сахаров интрвью");
   await submitSearch(offlinePage, "Сахаров");
-  await offlinePage.getByText("the search has not left this computer").waitFor();
+  await offlinePage.getByText("the search cannot reach the network").waitFor();
   await page.getByText("Nothing found").waitFor();
   assert.ok(await offlinePage.getByText("Nothing found").isHidden());
   await checkLayout(page, "search-suggestion");

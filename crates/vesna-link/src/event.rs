@@ -119,6 +119,9 @@ pub enum OfflineReason {
     /// No SOCKS5 proxy answers at the proxy's address.
     #[error("the proxy does not answer")]
     ProxyUnreachable,
+    /// A program at the proxy's address answers in another protocol, as an HTTP proxy does.
+    #[error("the proxy does not answer in SOCKS5")]
+    ProxyNotSocks5,
     /// The proxy takes no client without authentication.
     #[error("the proxy requires authentication")]
     ProxyNeedsAuthentication,

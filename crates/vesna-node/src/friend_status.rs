@@ -117,8 +117,9 @@ pub enum ConnectionProblem {
     )]
     HostNotFound,
     #[error(
-        "the friend does not answer; their node may be stopped, they may have removed you, or both \
-         routers may block incoming packets: turn on port mapping or forward the port"
+        "the friend does not answer; their node may be stopped, they may have removed you, both \
+         addresses may have changed: give theirs to `vesna friend address`; or both routers may \
+         block incoming packets: turn on port mapping or forward the port"
     )]
     NoResponse,
     #[error(
@@ -146,8 +147,13 @@ pub enum ConnectionProblem {
          friend and exchange a new invite"
     )]
     WrongIdentity,
-    #[error("the proxy does not answer; start it, or correct it with `vesna proxy set`")]
+    #[error("the proxy does not answer; start it, or give its SOCKS5 port to `vesna proxy set`")]
     ProxyUnreachable,
+    #[error(
+        "the proxy answers, but not in SOCKS5; give its SOCKS5 port, and not its HTTP port, to \
+         `vesna proxy set`"
+    )]
+    ProxyNotSocks5,
     #[error("the proxy asks for a password; give one with `vesna proxy set --user`")]
     ProxyNeedsPassword,
     #[error("the proxy rejects the user name or the password; correct them with `vesna proxy set`")]

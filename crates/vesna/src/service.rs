@@ -121,6 +121,11 @@ fn build_directory_option(data_directory: &Path) -> Result<String> {
 }
 
 fn build_unit_text(program_path: &Path, data_directory: &Path) -> Result<String> {
+    ensure!(
+        !program_path.to_string_lossy().contains(['\'', '"', '\\']),
+        "systemd runs no program whose path has a quotation mark, an apostrophe or a backslash; \
+         move {program_path:?} to another directory"
+    );
     let (program, option) = (quote_path(program_path)?, build_directory_option(data_directory)?);
     let command = format!("ExecStart={program}{option}");
     let lines = (TEMPLATE.lines())
@@ -192,5 +197,14 @@ mod tests {
         let expected = r#"ExecStart="/a b%%/vesna" --data-dir "/да $$H %%h \"q\" \\b" run "#;
         assert!(text.unwrap().lines().any(|line| line.starts_with(expected)));
         assert!(build_unit_text(Path::new("/vesna"), Path::new("/a\nUser=root")).is_err());
+    }
+
+    #[test]
+    fn program_path_that_systemd_refuses_is_refused() {
+        for path in ["/editor's tools/vesna", "/\"q\"/vesna", "/a\\b/vesna"] {
+            let error = build_unit_text(Path::new(path), Path::new("/data")).unwrap_err();
+            assert!(error.to_string().contains(&format!("{path:?}")), "{error}");
+        }
+        assert!(build_unit_text(Path::new("/vesna"), Path::new("/editor's data")).is_ok());
     }
 }

@@ -32,9 +32,12 @@ pub enum Address {
 pub struct ParseAddressError;
 
 impl Address {
-    /// Returns whether this is an IP address that only its own machine or local network can dial.
+    /// Returns whether this is an IP address that only its own machine, its local network or its
+    /// provider's network (100.64.0.0/10, RFC 6598) can dial.
     pub fn is_private(&self) -> bool {
-        matches!(self, Self::Ip(address) if super::own_addresses::is_private(address))
+        let Self::Ip(address) = self else { return false };
+        super::own_addresses::is_private(address)
+            || matches!(address.ip(), IpAddr::V4(ip) if matches!(ip.octets(), [100, 64..=127, ..]))
     }
 
     /// Returns whether only Tor can reach this address. DNS must never see its name.

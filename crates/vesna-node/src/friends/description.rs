@@ -154,6 +154,7 @@ impl Friends {
             Some(OfflineReason::Closed) => ConnectionProblem::Stopped,
             Some(OfflineReason::WrongIdentity) => ConnectionProblem::WrongIdentity,
             Some(OfflineReason::ProxyUnreachable) => ConnectionProblem::ProxyUnreachable,
+            Some(OfflineReason::ProxyNotSocks5) => ConnectionProblem::ProxyNotSocks5,
             Some(OfflineReason::ProxyNeedsAuthentication) => ConnectionProblem::ProxyNeedsPassword,
             Some(OfflineReason::ProxyRejectsCredentials) => ConnectionProblem::ProxyRejectsPassword,
             Some(OfflineReason::ProxyRefused) => ConnectionProblem::ProxyRefused,

@@ -44,6 +44,9 @@ pub struct ImportSummary {
     pub stable_link: StableLink,
     /// The user's name for the publisher, if the key is a known one's.
     pub publisher: Option<String>,
+    /// Whether the user's own key has signed it.
+    #[serde(default)]
+    pub is_own_key: bool,
     /// Whether the user follows `stable_link`.
     pub is_followed: bool,
     /// The number of the export's files that are now in the collection's directory.
@@ -120,6 +123,9 @@ impl Handle {
                 }))
             }))
             .wait()?;
+            let key = collection.publisher_key;
+            let is_own_key =
+                handle.query_library(move |library| Ok(library.publishers().get_own_key() == key));
             let is_followed = handle.query_library(move |library| {
                 if let Some(edition) = resolution.edition.filter(|edition| edition.hash == hash) {
                     library.store_followed_edition(&resolution.link, &edition, &collection)?;
@@ -128,6 +134,7 @@ impl Handle {
             });
             Ok(ImportSummary {
                 is_followed: is_followed.wait()?,
+                is_own_key: is_own_key.wait()?,
                 download: handle.get_download(download.id).wait()?,
                 stable_link,
                 publisher,

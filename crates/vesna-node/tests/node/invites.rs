@@ -74,3 +74,15 @@ fn both_of_two_mutual_inviters_keep_the_host_name_of_the_other() {
         assert_eq!(records[0]["link"]["addresses"][0], expected);
     }
 }
+
+#[test]
+fn address_that_a_provider_shares_is_not_public() {
+    for (address, expected) in
+        [("100.64.3.4", false), ("100.127.0.1", false), ("100.128.0.1", true)]
+    {
+        let node =
+            TestNode::start_with(|config| config.advertised_addresses = vec![address.into()]);
+        let invite = node.create_invite("Boris".into()).wait().unwrap();
+        assert_eq!(invite.has_public_address, expected, "{:?}", invite.addresses);
+    }
+}

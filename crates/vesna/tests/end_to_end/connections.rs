@@ -37,8 +37,11 @@ fn taken_tcp_port_is_named_in_the_status() {
 
 #[test]
 fn refusal_of_the_proxy_is_named_as_the_cause() {
-    let cases: [(&[u8], _); 2] =
-        [(&[5, 0xff], "proxy_needs_password"), (&[5, 0, 5, 2, 0, 1], "proxy_refused")];
+    let cases: [(&[u8], _); 3] = [
+        (&[5, 0xff], "proxy_needs_password"),
+        (&[5, 0, 5, 2, 0, 1], "proxy_refused"),
+        (b"HTTP/1.1 400 Bad Request\r\n\r\n", "proxy_not_socks5"),
+    ];
     for (replies, expected_problem) in cases {
         let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
         let changes = json!({ "proxy": proxy.local_addr().unwrap() });

@@ -139,3 +139,16 @@ fn entry_with_a_download_limit_gives_way_to_one_without() {
     other.run(&[]);
     wait_until(|| node.query_json(&["status"])[0]["active_entry"] == "next");
 }
+
+#[test]
+fn get_gives_up_while_no_entry_is_online() {
+    let [listener, mut holder] = start_line();
+    let hash = holder.share_file("interview.mp3", b"interview");
+    holder.stop_process();
+    let mut command = listener.build_command(&["get", &hash]);
+    let mut process = command.stderr(std::process::Stdio::null()).spawn().unwrap();
+    wait_until(|| process.try_wait().unwrap().is_some());
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+    holder.run(&[]);
+    listener.expect_success(&["get", &hash, "--wait"]);
+}

@@ -341,3 +341,14 @@ fn import_does_not_wait_behind_episodes_that_wait_for_the_network() {
     assert!(process.wait().unwrap().success());
     assert_eq!(list_names(&get_download_directory(&summary)), ["8.mp3", "9.mp3"]);
 }
+
+#[test]
+fn own_export_is_signed_with_the_own_key() {
+    let publisher = TestNode::start();
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    let directory = export_link(&publisher, &link, "stick");
+    let arguments = ["collection", "import", directory.to_str().unwrap()];
+    let notices = crate::download_identity::run_command(&publisher, &arguments).1;
+    assert!(notices.contains("your own key"), "{notices}");
+    assert_eq!(import_directory(&TestNode::start(), &directory)["is_own_key"], false);
+}

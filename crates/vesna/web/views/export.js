@@ -51,7 +51,9 @@ export function openImportDialog() {
       createElement("p", {}, translate("disk.imported", { count: file_count, size })),
       publisher && !isRevoked
         ? createElement("p", {}, translate(signedKey, { name: sanitizeText(publisher) }))
-        : createNotice(translate(isRevoked ? "edition.revoked" : "disk.unknownKey")),
+        : summary.is_own_key && !isRevoked
+          ? createElement("p", {}, translate("disk.ownKey"))
+          : createNotice(translate(isRevoked ? "edition.revoked" : "disk.unknownKey")),
       createElement("code", {}, link),
       summary.deleted_count > 0 &&
         createNotice(translate("disk.deleted", { count: summary.deleted_count })),

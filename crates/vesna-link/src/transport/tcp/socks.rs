@@ -75,6 +75,9 @@ impl SocksHandshake {
     pub(super) fn diagnose_failure(&self) -> Option<OfflineReason> {
         match (self.stage, &self.input[..]) {
             (Stage::Greeting, [VERSION, _, ..]) => Some(OfflineReason::ProxyNeedsAuthentication),
+            (Stage::Greeting, [version, ..]) if *version != VERSION => {
+                Some(OfflineReason::ProxyNotSocks5)
+            }
             (Stage::Authentication, [_, _]) => Some(OfflineReason::ProxyRejectsCredentials),
             (Stage::Greeting | Stage::Authentication, _) => Some(OfflineReason::ProxyUnreachable),
             (Stage::Request, [VERSION, reply, ..]) if REFUSALS.contains(reply) => {

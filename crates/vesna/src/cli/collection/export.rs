@@ -64,6 +64,7 @@ pub(super) fn import_collection(
         }
         Some(name) if download.publisher_name.is_some() => format!("Verified, signed by {name}."),
         Some(name) => format!("Signed by {name}. Only the network can show a later revocation."),
+        None if summary.is_own_key => "Signed with your own key.".into(),
         None => "Signed by an unknown key. Compare the link with one that you trust.".into(),
     });
     if summary.deleted_count > 0 {

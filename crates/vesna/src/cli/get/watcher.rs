@@ -25,6 +25,10 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 /// The wait before a stable link that has no edition is looked up again.
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(20);
 
+/// How long a download may lack an entry before `get` gives up, as it does for lack of a holder.
+const OFFLINE_TIMEOUT: Duration = Duration::from_secs(25);
+const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 pub(super) struct Watcher<'a> {
     client: &'a Client,
     events: Lines<Event>,
@@ -37,6 +41,8 @@ pub(super) struct Watcher<'a> {
     reported_stalls: Vec<Discriminant<StallReason>>,
     progress: ProgressDisplay,
     resample_time: Instant,
+    /// Since when the awaited download has had no entry.
+    offline_time: Option<Instant>,
 }
 
 struct Watched {
@@ -65,6 +71,7 @@ impl<'a> Watcher<'a> {
             reported_stalls: Vec::new(),
             progress: ProgressDisplay::new()?,
             resample_time: Instant::now(),
+            offline_time: None,
         };
         watcher.read_list()?;
         Ok(watcher)
@@ -110,12 +117,33 @@ impl<'a> Watcher<'a> {
                 }
                 return Ok(Some((watched.download.clone(), result)));
             }
-            if let Some(stall) = watched.download.stall {
+            let stall = watched.download.stall;
+            if let Some(stall) = stall {
                 self.report_stall(stall)?;
             }
             self.draw_progress(id);
-            self.read_event()?;
+            if stall == Some(StallReason::Offline) && !self.waits_for_holder {
+                self.wait_for_entry(id)?;
+            } else {
+                self.offline_time = None;
+                self.read_event()?;
+            }
         }
+    }
+
+    /// Returns when the download `id` has an entry, or at [`OFFLINE_TIMEOUT`]. It polls, since no
+    /// event may come until then.
+    fn wait_for_entry(&mut self, id: u64) -> Result<()> {
+        self.offline_time.get_or_insert_with(Instant::now);
+        let is_offline = |download: Download| download.stall == Some(StallReason::Offline);
+        while !self.has_offline_timeout() && self.read_download(id)?.is_some_and(is_offline) {
+            std::thread::sleep(OFFLINE_POLL_INTERVAL);
+        }
+        self.subscribe_again()
+    }
+
+    fn has_offline_timeout(&self) -> bool {
+        self.offline_time.is_some_and(|time| time.elapsed() >= OFFLINE_TIMEOUT)
     }
 
     /// Returns the edition that has taken over the unfinished files of the removed request `id`.
@@ -214,6 +242,15 @@ impl<'a> Watcher<'a> {
                 let id = download.id;
                 anyhow!(
                     "{cause}; the node keeps waiting: watch it with `get --wait`, or end it with \
+                     `download cancel {id}`"
+                )
+            }
+            (DownloadState::Running, Some(stall @ StallReason::Offline))
+                if self.has_offline_timeout() =>
+            {
+                let id = download.id;
+                anyhow!(
+                    "{stall}; the node keeps waiting: watch it with `get --wait`, or end it with \
                      `download cancel {id}`"
                 )
             }

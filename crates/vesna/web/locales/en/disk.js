@@ -17,6 +17,7 @@ export const DISK = {
   "disk.imported": "Files imported: {count} ({size}). Each is the one that was signed.",
   "disk.verified": "Verified, signed by {name}.",
   "disk.signed": "Signed by {name}. Only the network can show a later revocation.",
+  "disk.ownKey": "Signed with your own key.",
   "disk.unknownKey": "Signed by an unknown key. Compare the link with one that you trust.",
   "disk.retracted": "Files left out as retracted by a newer edition: {count}.",
   "disk.deleted":

@@ -19,7 +19,7 @@ export const FRIENDS = {
   "friend.host_not_found":
     "Your friend’s host name cannot be found. Ask them to check it, and check your internet connection. An onion name needs Tor as your proxy.",
   "friend.no_response":
-    "Offline. Their computer or Vesna is probably off, or they have removed you. If not, both routers block the connection: one of you should let Vesna open a port in Settings.",
+    "Offline. Their computer or Vesna is probably off, or they have removed you. If both of your addresses have changed, ask for theirs and press “Enter address”. Otherwise both routers block the connection: one of you should let Vesna open a port in Settings.",
   "friend.network_unreachable":
     "No friend answers. They may all be offline, or this computer may have no internet connection. If your network blocks Vesna, ask a friend to let Vesna open a port, or enter a proxy in Settings.",
   "friend.stopped":
@@ -33,6 +33,8 @@ export const FRIENDS = {
     "Either the invite was already used, or Vesna was set up anew on their computer. Ask them which, then remove this friend and exchange a new invite.",
   "friend.proxy_unreachable":
     "The proxy does not answer. Start it, or correct its address: beside this friend, or in Settings.",
+  "friend.proxy_not_socks5":
+    "The proxy answers, but not in SOCKS5. Enter its SOCKS5 port, and not its HTTP port: beside this friend, or in Settings.",
   "friend.proxy_needs_password":
     "The proxy asks for a user name and a password. Enter them beside its address.",
   "friend.proxy_rejects_password":

@@ -20,7 +20,7 @@ export const SEARCH = {
   "search.held": "you have it",
   "search.link": "From a link. Anyone can write any name into a link.",
   "search.offline":
-    "No entry friend is online, or your monthly traffic limit is used up, so the search has not left this computer.",
+    "No entry friend is online, or your monthly traffic limit is used up, so the search cannot reach the network.",
   "search.incomplete":
     "More may be available: the search stopped before it had collected every answer.",
   "search.finished":

@@ -5,6 +5,7 @@ import { KeyedList, createElement } from "../../lib/dom.js";
 import { sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { createIcon } from "../../lib/icons.js";
+import { downloads } from "../../lib/resources.js";
 import {
   Dialog,
   createField,
@@ -14,6 +15,7 @@ import {
   createRowElement,
   showToast,
 } from "../../lib/widgets.js";
+import { follows } from "../follows.js";
 
 /** @typedef {{ name: string, key: string }} Publisher */
 
@@ -24,7 +26,7 @@ export async function openPublishersDialog() {
     ({ name, key }) => {
       const removeButton = createIconButton("publishers.remove", "close", async () => {
         await sendRequest("POST", "/api/publishers/remove", { name });
-        await loadPublishers();
+        await refreshMarks();
       });
       const lines = [
         createElement("p", { className: "row-title" }, sanitizeText(name)),
@@ -45,6 +47,13 @@ export async function openPublishersDialog() {
     return own_key;
   }
 
+  /** Reloads each list that shows whether a publisher is known. */
+  function refreshMarks() {
+    follows.refresh();
+    downloads.refresh();
+    return loadPublishers();
+  }
+
   const name = createInput({ required: true });
   const key = createInput({ required: true, placeholder: "vesna-key-…" });
   const form = createForm({
@@ -53,7 +62,7 @@ export async function openPublishersDialog() {
     async onSubmit() {
       await sendRequest("POST", "/api/publishers/add", { name: name.value, key: key.value });
       form.reset();
-      await loadPublishers();
+      await refreshMarks();
     },
   });
   const ownKey = await loadPublishers();
