@@ -93,8 +93,8 @@ pub struct Target {
     pub is_prefetched: bool,
     /// See [`crate::NewRequest::is_network_only`].
     pub is_network_only: bool,
-    /// A download that has the same content: for a member, one of its collection, and for another
-    /// target with `is_network_only`, any.
+    /// A download that has the same content: for a member, one of its collection, or any after a
+    /// transfer that it has shared, and for another target with `is_network_only`, any.
     pub sibling_path: Option<PathBuf>,
     /// The recorded file of the entry, which completes it if it is intact.
     pub saved_file: Option<SavedFile>,

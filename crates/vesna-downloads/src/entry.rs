@@ -32,6 +32,9 @@ pub(crate) struct DownloadEntry {
     pub(crate) has_unstored_label: bool,
     /// Whether this member runs only because an import has selected it.
     pub(crate) is_import_member: bool,
+    /// Whether the network has delivered the content while this entry was active. Copying it from
+    /// the entry that saves it first then shows nobody which files the node held before.
+    pub(crate) is_received: bool,
     pub(crate) removal: Option<RemovalStage>,
 }
 
@@ -91,6 +94,7 @@ impl DownloadEntry {
             has_new_file: false,
             has_unstored_label: false,
             is_import_member: false,
+            is_received: false,
             removal: None,
         }
     }
@@ -164,6 +168,7 @@ impl DownloadEntry {
         self.state = state;
         self.failure = None;
         self.is_import_member = false;
+        self.is_received = false;
         self.activity = match (state, &self.role) {
             (DownloadState::Running, Role::Member { .. }) => Activity::DEFERRED,
             _ => Activity::default(),

@@ -92,6 +92,8 @@ pub struct Downloads {
     waiting_prefetches: BTreeMap<u64, Vec<ContentHash>>,
     /// The time of the next progress report, while a transfer is running.
     report_time: Option<Time>,
+    /// The collections whose progress waits for that report, since each member changes it.
+    unreported_collection_ids: BTreeSet<u64>,
 }
 
 impl Downloads {

@@ -34,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 pub use vesna_downloads::COLLECTION_SUFFIX;
 use vesna_proto::terms::cut_text;
+use vesna_proto::terms::{Ordinal, Title};
 use vesna_proto::wire::Reader;
 use vesna_proto::{ContentHash, MAX_FILE_SIZE, Tags};
 
@@ -165,10 +166,18 @@ impl Collection {
         self.publisher_key.map(|key| StableLink::new(key, &self.title))
     }
 
-    /// Returns the members, those of the latest edition first, and otherwise in reverse order.
+    /// Returns the members, those of the latest edition first. Within one edition, those whose names
+    /// start with dates are ordered by them, and the others keep their positions in reverse order.
     pub fn list_newest_first(&self) -> Vec<CollectionMember> {
         let mut members: Vec<_> = self.generations.iter().zip(&self.members).collect();
         members.sort_by_key(|&(generation, _)| generation);
+        for added in members.chunk_by_mut(|left, right| left.0 == right.0) {
+            let dated = (added.iter().enumerate())
+                .filter_map(|(index, &entry)| Some((index, (entry.1.parse_date()?, entry))));
+            let (indexes, mut entries): (Vec<_>, Vec<_>) = dated.unzip();
+            entries.sort_by_key(|&(date, _)| date);
+            indexes.into_iter().zip(entries).for_each(|(index, (_, entry))| added[index] = entry);
+        }
         members.into_iter().rev().map(|(_, member)| member.clone()).collect()
     }
 }
@@ -181,6 +190,14 @@ impl CollectionMember {
             *text = cut_text(text, MAX_TAG_LEN).to_string();
         }
         Self { path, size: file.size, hash: file.hash, tags }
+    }
+
+    /// Returns the first number of the name, if that is a date with a year.
+    fn parse_date(&self) -> Option<Ordinal> {
+        let name = self.path.rsplit('/').next()?;
+        let stem = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
+        let number = Title::parse(stem).numbers.first().copied();
+        number.filter(|number| matches!(number, Ordinal::Date(1.., ..)))
     }
 
     fn encode_tags(&self, output: &mut Vec<u8>) {

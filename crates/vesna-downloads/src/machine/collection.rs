@@ -46,6 +46,8 @@ pub struct NewEdition {
     pub origin: CollectionOrigin,
     /// Whether its key is revoked or redirected, so that anyone may have signed with it.
     pub is_key_retired: bool,
+    /// The collections under other keys whose links now lead to this edition through redirects.
+    pub redirected_ids: BTreeSet<u64>,
     /// The directory that the storage has reserved, for the case that it follows no other edition.
     pub vacant_directory: PathBuf,
     /// The directory that it prefers to `vacant_directory`, since that has files of its series.
@@ -106,6 +108,8 @@ impl Downloads {
         if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
+            // Anyone can redirect a link to this key, so a later link gains no control of the directory.
+            request.stable_link = earlier.request.stable_link.clone().or(request.stable_link);
             if request.output_path.as_deref() == Some(&directory) || prefetched_hashes.is_some() {
                 request.output_path = earlier.request.output_path.clone();
             }
@@ -300,7 +304,8 @@ impl Downloads {
 
     /// Returns the collections of which `edition`, the content of `id`, is the same or a later edition.
     ///
-    /// Editions have one title and one key. Anyone can make an unsigned collection, so those must
+    /// Editions have one title, and one key or keys that redirects connect. Serials order only those
+    /// of one key. Anyone can make an unsigned collection, so those must
     /// also list a file in common. Whether the user has kept that file must not matter, since the
     /// author sees which files are then requested. An edition under a retired key follows no other.
     pub(super) fn list_predecessors(
@@ -311,9 +316,10 @@ impl Downloads {
         let (hash, listing) = (self.entries.get(id).map(|entry| entry.hash), &edition.listing);
         let hashes: HashSet<ContentHash> = listing.files.iter().map(|file| file.hash).collect();
         let predecessors = self.iter_collections().filter(|(entry, earlier)| {
+            let has_same_key = earlier.listing.publisher_key == listing.publisher_key;
             earlier.listing.title == listing.title
-                && earlier.listing.publisher_key == listing.publisher_key
-                && earlier.listing.serial <= listing.serial
+                && ((has_same_key && earlier.listing.serial <= listing.serial)
+                    || edition.redirected_ids.contains(&entry.id))
                 && entry.removal.is_none()
                 && (Some(entry.hash) == hash || !edition.is_key_retired)
                 && (Some(entry.hash) == hash
@@ -341,9 +347,23 @@ impl Downloads {
                 is_at_output(earlier) || (may_be_elsewhere && is_update)
             })
             .max_by_key(|(other, earlier)| {
-                (earlier.listing.serial, is_at_output(earlier), other.id)
+                let has_same_key = !edition.redirected_ids.contains(&other.id);
+                (has_same_key, earlier.listing.serial, is_at_output(earlier), other.id)
             })
             .map(|(other, _)| other.id)
+    }
+
+    /// Returns the collections that have the title of `listing` and another key, each with its ID,
+    /// its key, and the stable link by which it was first requested.
+    pub fn iter_namesakes<'a>(
+        &'a self,
+        listing: &'a Listing,
+    ) -> impl Iterator<Item = (u64, &'a str, Option<&'a str>)> {
+        self.iter_collections().filter_map(|(entry, other)| {
+            let key = other.listing.publisher_key.as_deref()?;
+            (other.listing.title == listing.title && listing.publisher_key.as_deref() != Some(key))
+                .then_some((entry.id, key, other.request.stable_link.as_deref()))
+        })
     }
 
     /// Marks all but the newest among the editions of `listing`.

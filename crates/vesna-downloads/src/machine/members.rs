@@ -29,7 +29,7 @@ impl Downloads {
                 if self.can_start_members(id) {
                     self.start_next_members(now, id);
                 }
-                self.sum_members(id);
+                self.sum_members(now, id);
             }
             self.entries.stale_collections.remove(&id);
         }
@@ -63,7 +63,7 @@ impl Downloads {
     }
 
     /// Gives the collection `id` the state of its first member, and the sums of all.
-    fn sum_members(&mut self, id: u64) {
+    fn sum_members(&mut self, now: Time, id: u64) {
         let Some(entry) = self.entries.get(id) else { return };
         let no_members = Members::default();
         let members = self.entries.get_members(id).unwrap_or(&no_members);
@@ -119,8 +119,16 @@ impl Downloads {
             entry.label.size = Some(size);
             entry.verified_bytes = verified_bytes;
         });
-        if let Some(change) = change {
-            self.report_change(id, change);
+        match change {
+            Some(Change::Progress) => {
+                self.unreported_collection_ids.insert(id);
+                self.schedule_report(now);
+            }
+            Some(change) => {
+                self.unreported_collection_ids.remove(&id);
+                self.report_change(id, change);
+            }
+            None => {}
         }
     }
 

@@ -36,6 +36,10 @@ impl Downloads {
                 self.report_transfer(now, hash, get_status(&hash));
             }
             self.remove_oldest_completed(now);
+            self.refresh_collections(now);
+            for id in std::mem::take(&mut self.unreported_collection_ids) {
+                self.report_change(id, Change::Progress);
+            }
             if !self.transfers.is_empty() {
                 self.schedule_report(now);
             }

@@ -240,8 +240,9 @@ impl Downloads {
             target.kind = TargetKind::Member(collection.origin);
             target.series_id = Some(collection.listing.compute_series_id());
             target.is_network_only = collection.request.is_network_only;
-            target.sibling_path =
-                saved_paths.find(|path| path.starts_with(&collection.directory)).map(Into::into);
+            let is_sibling =
+                |path: &&Path| entry.is_received || path.starts_with(&collection.directory);
+            target.sibling_path = saved_paths.find(is_sibling).map(Into::into);
         }
         target
     }

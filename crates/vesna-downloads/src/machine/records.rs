@@ -77,7 +77,32 @@ impl Downloads {
             });
             if has_changed == Some(true) {
                 self.report_change(id, Change::State);
+                self.assign_spare_copy(now, id);
             }
+        }
+    }
+
+    /// Gives the member `id`, if it has lost its file, an intact copy in its collection's directory
+    /// that no other member has.
+    fn assign_spare_copy(&mut self, now: Time, id: u64) {
+        let Some(member) = self.entries.get(id) else { return };
+        let (Role::Member { membership, .. }, Some(collection)) =
+            (&member.role, self.find_collection(member))
+        else {
+            return;
+        };
+        if member.is_saved() || !member.state.is_finished() || member.removal.is_some() {
+            return;
+        }
+        let collection_id = membership.id;
+        let spare_record = (self.entries.iter_by_hash(member.hash))
+            .filter(|other| other.is_record_only() && other.is_saved() && other.removal.is_none())
+            .filter_map(DownloadEntry::to_record)
+            .find(|record| record.file.path.starts_with(&collection.directory));
+        if let Some(record) = spare_record {
+            self.assign_file(now, id, record);
+            self.schedule_renames(collection_id);
+            self.report_change(id, Change::State);
         }
     }
 

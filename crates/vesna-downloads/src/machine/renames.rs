@@ -183,6 +183,7 @@ impl Downloads {
             files.iter().map(|file| (file.get_saved_path(), file.hash)).collect();
         let mut chosen_paths: HashSet<&str> = listed_files.iter().map(|&(path, _)| path).collect();
         chosen_paths.extend(collection.former_paths.iter().map(String::as_str));
+        let listed_hashes: HashSet<ContentHash> = files.iter().map(|file| file.hash).collect();
         let (mut retractions, mut renames) = (Vec::new(), Vec::new());
         for member in self.entries.iter_members(id) {
             if !member.is_saved() || member.removal.is_some() {
@@ -191,6 +192,10 @@ impl Downloads {
             let is_retracted = matches!(member.role, Role::Retracted(_));
             let needs_rename = match get_relative_paths(&collection.directory, member) {
                 Some(paths) => {
+                    // A numbered copy of listed content may be the only intact one, since a start
+                    // takes each record for intact until the storage has checked it.
+                    let is_spare_copy = is_retracted && listed_hashes.contains(&member.hash);
+                    let paths = if is_spare_copy { &paths[..1] } else { &paths[..] };
                     !listed_files.contains(&(paths[0].as_str(), member.hash))
                         && paths.iter().any(|path| chosen_paths.contains(path.as_str()))
                 }

@@ -104,7 +104,12 @@ impl Downloads {
     /// Handles the protocol's report that every chunk of `hash` is verified and stored.
     pub fn handle_verified(&mut self, now: Time, hash: ContentHash) {
         match self.transfers.get(&hash).map(|transfer| &transfer.stage) {
-            Some(&Stage::Receiving { size: Some(size), .. }) => self.publish_file(now, hash, size),
+            Some(&Stage::Receiving { size: Some(size), .. }) => {
+                for id in self.entries.list_ids(hash, DownloadEntry::is_active) {
+                    self.entries.update(id, |entry| entry.is_received = true);
+                }
+                self.publish_file(now, hash, size);
+            }
             Some(Stage::Receiving { .. }) => self.recover_chunks(now, hash),
             _ => {}
         }

@@ -32,6 +32,7 @@ pub(crate) fn create_listing(numbers: Range<usize>, publisher_key: Option<&str>)
 pub(crate) fn create_edition(listing: Listing, vacant_directory: PathBuf) -> NewEdition {
     let origin = CollectionOrigin::Stranger;
     NewEdition {
+        redirected_ids: Default::default(),
         listing: listing.into(),
         stable_link: None,
         origin,
@@ -322,4 +323,15 @@ fn imported_collection_without_its_list_fetches_that_when_it_is_resumed() {
     let id = deliver_collection(&mut harness, 1000, create_listing(0..3, None));
     assert_eq!(harness.get(id).path, Some(DIRECTORY.into()));
     assert_transfers(&harness, 0..3);
+}
+
+#[test]
+fn collection_reports_its_progress_once_a_second() {
+    let mut harness = Harness::new();
+    open_collection(&mut harness, 1000, create_listing(0..300, None));
+    complete_episodes(&mut harness, 0..20);
+    harness.advance_clock(1);
+    let reports = harness.collection_progress.iter();
+    let counts = reports.map(|own| own.collection.as_ref().unwrap().completed_file_count);
+    assert_eq!(Vec::from_iter(counts), [20]);
 }

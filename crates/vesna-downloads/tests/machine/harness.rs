@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use vesna_downloads::{
-    Action, Download, DownloadState, Downloads, FileRecord, Label, NewRequest, Presence, Recovery,
-    SavedFile, StoredRequests, Target,
+    Action, Change, Download, DownloadState, Downloads, FileRecord, Label, NewRequest, Presence,
+    Recovery, SavedFile, StoredRequests, Target,
 };
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Tags, Time};
 
@@ -25,6 +25,8 @@ pub(crate) struct Harness {
     pub(crate) records: BTreeMap<PathBuf, FileRecord>,
     /// When the list is due to be stored.
     pub(crate) store_time: Option<Time>,
+    /// The notifications of the progress of collections.
+    pub(crate) collection_progress: Vec<Download>,
 }
 
 pub(crate) fn create_hash(number: usize) -> ContentHash {
@@ -49,6 +51,7 @@ impl Harness {
             pending: Vec::new(),
             reserved_directories: BTreeSet::new(),
             store_time: None,
+            collection_progress: Vec::new(),
         }
     }
 
@@ -117,6 +120,9 @@ impl Harness {
                 Action::StoreEdition(id) => self.downloads.handle_edition_stored(self.now, id),
                 Action::RenameFiles { directory, .. } => {
                     self.downloads.handle_files_renamed(self.now, directory.id, Vec::new());
+                }
+                Action::Notify(Change::Progress, download) if download.collection.is_some() => {
+                    self.collection_progress.push(*download);
                 }
                 Action::Notify(..) => {}
                 action => self.pending.push(action),

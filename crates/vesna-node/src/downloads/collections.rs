@@ -1,5 +1,6 @@
 //! Passes collections from the store to the state machine.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{CollectionOrigin, NewEdition, Target, TargetKind};
@@ -10,7 +11,7 @@ use super::DownloadDriver;
 use super::actions::to_failure_cause;
 use super::lookups::{Lookup, ReadCollection};
 use crate::context::Context;
-use crate::{Download, EditionStatus, Resolution};
+use crate::{Download, EditionStatus, Link, PublisherKey, Resolution, StableLink};
 
 impl DownloadDriver {
     /// Opens `collection`, the content of `id`, once the files of its earlier editions are checked.
@@ -102,9 +103,34 @@ impl DownloadDriver {
                 origin => origin,
             },
             is_key_retired,
+            redirected_ids: self.find_redirected_collections(context, read, resolution),
             vacant_directory: read.vacant_directory.clone(),
             found_directory,
         }
+    }
+
+    /// Returns the collections under other keys whose links now open `read`, by what the library
+    /// and the lookup of `read` know. The link of a collection is the one by which it was first
+    /// requested, or else that of its key.
+    fn find_redirected_collections(
+        &self,
+        context: &Context,
+        read: &ReadCollection,
+        resolution: Option<&Resolution>,
+    ) -> BTreeSet<u64> {
+        let Some(link) = read.collection.to_stable_link() else { return BTreeSet::new() };
+        let lookup = resolution.or_else(|| context.resolver.find_recent(&read.hash, &link));
+        let opens_edition = |root_link: StableLink| {
+            let mut known = context.protocol.storage().library().get_resolution(root_link);
+            known.merge(lookup.into_iter().flat_map(Resolution::iter_announcements));
+            known.get_status(link.key, read.collection.serial) == EditionStatus::Current
+        };
+        let redirected = self.machine.iter_namesakes(&read.listing).filter(|&(_, key, text)| {
+            let requested = text.and_then(|text| text.parse().and_then(Link::into_stable).ok());
+            let key = requested.map(|link| link.key).or_else(|| PublisherKey::from_stored(key));
+            key.is_some_and(|key| opens_edition(StableLink { key, ..link.clone() }))
+        });
+        redirected.map(|(id, ..)| id).collect()
     }
 
     /// Handles a `directory` that belongs to no collection any more.

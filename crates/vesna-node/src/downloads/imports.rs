@@ -69,9 +69,9 @@ impl DownloadDriver {
         resolution: Resolution,
         responder: Responder<()>,
     ) {
-        if let Some(edition) = &resolution.edition {
-            self.fetched_collections.remove_announcement(&edition.hash);
-        }
-        self.fetched_collections.record_resolution(context, resolution, |_| responder.send(Ok(())));
+        let hash = resolution.edition.as_ref().map(|edition| edition.hash);
+        hash.iter().for_each(|hash| self.fetched_collections.remove_announcement(hash));
+        let notify = |_| responder.send(Ok(()));
+        self.fetched_collections.record_resolution(context, resolution, hash, notify);
     }
 }

@@ -65,7 +65,12 @@ impl DownloadDriver {
                     let rank = to_edition_rank(&resolved.resolution);
                     self.machine.replace_hash(context.time, request_id, edition.hash, Some(rank));
                 }
-                self.fetched_collections.record_resolution(context, resolved.resolution, |_| {});
+                self.fetched_collections.record_resolution(
+                    context,
+                    resolved.resolution,
+                    None,
+                    |_| {},
+                );
                 let delay = MAX_LOOKUP_DELAY.min(2 * delay);
                 Some(LinkLookup::Waiting { start_time: context.time + delay, delay })
             }

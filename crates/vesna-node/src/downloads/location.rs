@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use vesna_downloads::{
-    FileRecord, FoundDirectory, ListedFile, Listing, NewRequest, Predecessor,
+    FileRecord, FoundDirectory, ListedFile, Listing, NewRequest, Predecessor, SeriesId,
     get_retracted_directory,
 };
 use vesna_proto::ContentHash;
@@ -26,6 +26,10 @@ struct DirectorySearch {
     records: Arc<DownloadRecords>,
     listing: Arc<Listing>,
     predecessors: Vec<Predecessor>,
+    /// The series of the keys that are redirected to the key of `listing`.
+    former_series_ids: Vec<SeriesId>,
+    /// Whether the request has an output path.
+    is_output_named: bool,
 }
 
 /// A directory that the request names.
@@ -53,6 +57,7 @@ impl DownloadDriver {
         let predecessors = self.machine.describe_predecessors(read.id, &edition);
         let name = vesna_store::sanitize_path("", &edition.listing.title);
         let follows_none = self.machine.find_earlier_edition(read.id, &edition).is_none();
+        let is_output_named = target.output_path.is_some();
         // An output directory may only have a copy of an episode, or one that was moved out.
         let paths = [(edition.vacant_directory.with_file_name(name), follows_none)]
             .into_iter()
@@ -66,7 +71,14 @@ impl DownloadDriver {
             return self.open_collection(context, read);
         }
         let records = context.protocol.storage().download_records().clone();
-        let search = DirectorySearch { records, listing: edition.listing, predecessors };
+        let lookup = (read.collection.to_stable_link())
+            .and_then(|link| context.resolver.find_recent(&read.hash, &link));
+        let former_series_ids = (lookup.iter().flat_map(|lookup| &lookup.statements))
+            .map(|redirect| SeriesId::new(Some(&redirect.key.to_string()), &edition.listing.title))
+            .collect();
+        let listing = edition.listing;
+        let search =
+            DirectorySearch { records, listing, predecessors, former_series_ids, is_output_named };
         let find_directory = move || search.find_directory(candidates);
         self.jobs.submit(
             JobKind::Directories,
@@ -105,7 +117,9 @@ impl DirectorySearch {
     /// Records the files of the first of `candidates` that has a file of the series under its
     /// listed path, and no other download.
     fn find_directory(&self, candidates: Vec<Candidate>) -> Option<SearchResult> {
-        let mut content = self.records.collect_series_content(self.listing.compute_series_id());
+        let mut content = self
+            .records
+            .collect_series_content(self.listing.compute_series_id(), &self.former_series_ids);
         self.predecessors.iter().for_each(|earlier| content.add_listing(&earlier.listing));
         let (directory, moved) = candidates.into_iter().find_map(|candidate| {
             let FoundDirectory { path, hashes } = &candidate.directory;
@@ -127,6 +141,10 @@ impl DirectorySearch {
 
     /// Returns whether `directory` has a file that `earlier` has lost, and that is older than all
     /// that `earlier` still has. Those were then saved after the rename.
+    ///
+    /// That is also true of a directory of the user's with a copy of the oldest episode. So a
+    /// directory with any other recording counts only if the request names it and `earlier` has no
+    /// file left, and one that the request does not name only if `earlier` has none.
     fn is_renamed_to(
         &self,
         earlier: &Predecessor,
@@ -142,6 +160,11 @@ impl DirectorySearch {
                 && oldest_time.is_none_or(|oldest| time.is_some_and(|time| time < oldest))
         };
         self.iter_files(&earlier.listing, directory, content, is_lost).next().is_some()
+            && match (self.is_output_named, earlier.saved_files.is_empty()) {
+                (true, true) => true,
+                (false, false) => false,
+                _ => !self.records.has_other_recordings(directory, content),
+            }
     }
 
     /// Returns the files of `listing` that satisfy `predicate`, are among `content`, and are in

@@ -125,7 +125,7 @@ impl DownloadDriver {
             }
             downloads.machine.report_collection(hash);
         });
-        self.fetched_collections.record_resolution(context, resolution, notify);
+        self.fetched_collections.record_resolution(context, resolution, Some(hash), notify);
     }
 
     pub(super) fn advance_lookups(&mut self, context: &mut Context) {
@@ -198,6 +198,7 @@ impl DownloadDriver {
             return self.fetched_collections.record_resolution(
                 context,
                 resolved.resolution,
+                None,
                 notify,
             );
         }

@@ -39,7 +39,7 @@ impl FetchedCollections {
         let announcement = self.announcements.remove(&ContentHash::from_content(&content));
         self.submit_job(context, move |library| {
             library.keep_fetched_collection(&directory, &content, announcement.as_ref())?;
-            library.complete_follows()
+            library.complete_follows(None)
         });
     }
 
@@ -49,15 +49,19 @@ impl FetchedCollections {
     }
 
     /// Records `resolution` off the loop, and then passes `notify` whether it is stored.
+    /// `checked_hash` is the downloaded edition that it has checked, which a followed link then gets.
     pub(crate) fn record_resolution(
         &self,
         context: &Context,
         resolution: Resolution,
+        checked_hash: Option<ContentHash>,
         notify: impl FnOnce(bool) + Send + 'static,
     ) {
         self.submit_job(context, move |library| {
             library.record_resolution(&resolution);
-            notify(library.save_resolutions().is_ok());
+            let result =
+                library.save_resolutions().and_then(|()| library.complete_follows(checked_hash));
+            notify(result.is_ok());
             Ok(())
         });
     }

@@ -18,6 +18,9 @@ use crate::{
 /// The most stable links that one command looks up at once. Each lookup has a thread and a search.
 pub const MAX_LOOKUP_COUNT: usize = 64;
 
+/// The most editions of one link that one command tries to fetch.
+const MAX_EDITION_COUNT: usize = 4;
+
 /// A collection that was fetched into memory.
 #[derive(Clone, Debug)]
 pub struct FetchedCollection {
@@ -47,6 +50,34 @@ impl Handle {
         })
     }
 
+    /// Resolves `link`, and returns what `open_edition` makes of the result.
+    ///
+    /// A publisher who signs during the lookup no longer offers the edition that it has found. So if
+    /// an offered edition is unreachable, the link is looked up again, for as long as it changes.
+    pub(super) fn open_newest_edition<T>(
+        &self,
+        link: &StableLink,
+        open_edition: impl Fn(Resolved) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut resolved = self.resolve_link(link.clone()).wait()?;
+        for _ in 1..MAX_EDITION_COUNT {
+            let error = match open_edition(resolved.clone()) {
+                Err(error)
+                    if resolved.is_offered && is_unreachable(&error) && !is_offline(&error) =>
+                {
+                    error
+                }
+                result => return result,
+            };
+            let next = self.resolve_link(link.clone()).wait()?;
+            if next.resolution.edition.is_none() || next.resolution == resolved.resolution {
+                return Err(error);
+            }
+            resolved = next;
+        }
+        open_edition(resolved)
+    }
+
     /// Blocks until the searches for what outranks `known` have ended. It stores nothing.
     pub(super) fn look_up(&self, known: Resolution) -> Result<Resolved, Error> {
         let scope = if self.is_network_only { LookupScope::NetworkOnly } else { LookupScope::Full };
@@ -71,14 +102,13 @@ impl Handle {
     /// Fetches the collection that `link` names into memory, and resolves its stable link.
     pub fn fetch_collection(&self, link: Link) -> Reply<FetchedCollection> {
         self.run_procedure(|handle| {
-            let (hash, mut resolved) = match link {
-                Link::Content(link) => (link.hash, None),
-                Link::Stable(link) => {
-                    let resolved = handle.resolve_link(link).wait()?;
-                    (resolved.require_collection()?.hash, Some(resolved))
-                }
+            let (hash, content, mut resolved) = match link {
+                Link::Content(link) => (link.hash, handle.fetch_content(link.hash).wait()?, None),
+                Link::Stable(link) => handle.open_newest_edition(&link, |resolved| {
+                    let hash = resolved.require_collection()?.hash;
+                    Ok((hash, handle.fetch_content(hash).wait()?, Some(resolved)))
+                })?,
             };
-            let content = handle.fetch_content(hash).wait()?;
             let collection = parse_collection(&content)?;
             if let Some(link) = collection.to_stable_link().filter(|_| resolved.is_none()) {
                 resolved = Some(handle.resolve_link(link).wait()?);
@@ -236,7 +266,11 @@ impl Handle {
 
     /// Resolves the followed `link`, and stores its list of files if there is a new edition.
     pub(super) fn poll_follow(&self, link: &StableLink) -> Result<(), Error> {
-        let resolved = self.resolve_link(link.clone()).wait()?;
+        self.open_newest_edition(link, |resolved| self.update_follow(link, resolved))
+    }
+
+    /// Stores the list of files of the edition that `resolved`, a lookup of the followed `link`, has found.
+    fn update_follow(&self, link: &StableLink, resolved: Resolved) -> Result<(), Error> {
         if !resolved.is_online && resolved.resolution.find_revoked_key().is_none() {
             let resolution = resolved.resolution;
             self.query_library(move |library| Ok(library.store_downloaded_edition(&resolution)?))

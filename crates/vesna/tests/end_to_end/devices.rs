@@ -8,13 +8,13 @@ use crate::editions::{get_stable_link, publish_episode, stop_node};
 use crate::harness::{TestNode, allocate_port, start_line, wait_until};
 
 /// Returns the status and the body of a `GET`, or `None` if there is no response.
-fn fetch_url(url: &str) -> Option<(u16, String)> {
+pub(crate) fn fetch_url(url: &str) -> Option<(u16, String)> {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
     let mut response = config.new_agent().get(url).call().ok()?;
     Some((response.status().as_u16(), response.body_mut().read_to_string().unwrap()))
 }
 
-fn add_feed(node: &TestNode, name: &str, link: &str) -> String {
+pub(crate) fn add_feed(node: &TestNode, name: &str, link: &str) -> String {
     node.expect_success(&["device", "listen", &format!("127.0.0.1:{}", allocate_port())]);
     node.expect_success(&["device", "add", name, "--feed", link, "--plain-http"]).trim().to_owned()
 }

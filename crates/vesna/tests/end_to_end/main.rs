@@ -67,6 +67,7 @@ mod operator;
 mod pending;
 mod privacy;
 #[cfg(target_os = "linux")]
+mod programme_identity;
 mod programmes;
 mod publications;
 mod relays;

@@ -39,17 +39,21 @@ impl SeriesContent {
 }
 
 impl DownloadRecords {
-    /// Returns the content of the records and the tombstones of the series `id`.
-    pub fn collect_series_content(&self, id: SeriesId) -> SeriesContent {
+    /// Returns the content of the records and the tombstones of the series `id`, and of
+    /// `former_ids`, which are those of its keys before a redirect.
+    pub fn collect_series_content(&self, id: SeriesId, former_ids: &[SeriesId]) -> SeriesContent {
+        let is_included =
+            |own: Option<SeriesId>| own.is_some_and(|own| own == id || former_ids.contains(&own));
         let (sizes, hashes, fingerprints) = Default::default();
         let mut content = SeriesContent { id, sizes, hashes, fingerprints };
         let state = self.state.read();
-        for (_, entry) in state.iter_entries().filter(|(_, own)| own.record.series_id == Some(id)) {
+        for (_, entry) in state.iter_entries().filter(|(_, own)| is_included(own.record.series_id))
+        {
             content.sizes.insert(entry.record.size);
             content.hashes.insert(entry.record.hash);
         }
         for (tombstone, _) in state.iter_tombstones() {
-            if tombstone.get_series_id() == Some(id) {
+            if is_included(tombstone.get_series_id()) {
                 content.sizes.insert(tombstone.size);
                 content.fingerprints.entry(tombstone.key).or_default().insert(tombstone.content);
             }
@@ -64,6 +68,22 @@ impl DownloadRecords {
             entry.is_saved() && entry.record.series_id.is_some_and(|id| ids.contains(&id))
         });
         entries.map(|(path, entry)| self.describe_download(path, entry)).collect()
+    }
+
+    /// Returns whether a recording below `directory` has none of `content`. It reads the disk.
+    pub fn has_other_recordings(&self, directory: &Path, content: &SeriesContent) -> bool {
+        let has_content = |path: &Path| {
+            let state = ObservedFile::read(path).ok().flatten();
+            let state = state.filter(|state| content.sizes.contains(&state.stat.size));
+            let hash = state.and_then(|own| own.compute_hash(path, || self.is_stopping()).ok()?);
+            hash.is_some_and(|hash| content.contains(&hash))
+        };
+        let mut entries = WalkDir::new(directory).into_iter().flatten();
+        entries.any(|entry| {
+            entry.file_type().is_file()
+                && crate::is_recording(entry.path())
+                && !has_content(entry.path())
+        })
     }
 
     /// Records each file below `directory` that has some of `content`, and returns them. It erases

@@ -273,12 +273,17 @@ impl Library {
         self.store_followed_edition(&resolution.link, edition, &Collection::parse(&content)?)
     }
 
-    /// Gives each followed link that no poll has found its downloaded edition. An own edition is
-    /// left out, since its custodian may not have released it.
-    pub fn complete_follows(&self) -> Result<(), Error> {
-        for follow in self.list_follows().iter().filter(|follow| follow.edition.is_none()) {
+    /// Gives each followed link its newest edition, if that is downloaded and either is
+    /// `checked_hash`, whose lookup has succeeded, or is the link's first. An own edition is left
+    /// out, since its custodian may not have released it.
+    pub fn complete_follows(&self, checked_hash: Option<ContentHash>) -> Result<(), Error> {
+        for follow in self.list_follows() {
             let mut resolution = self.get_resolution(follow.link.clone());
-            resolution.edition.take_if(|edition| self.is_own_collection(&edition.hash));
+            resolution.edition.take_if(|edition| {
+                let is_update =
+                    Some(edition.hash) == checked_hash && follow.edition.as_ref() != Some(edition);
+                self.is_own_collection(&edition.hash) || !(is_update || follow.edition.is_none())
+            });
             self.store_downloaded_edition(&resolution)?;
         }
         Ok(())
