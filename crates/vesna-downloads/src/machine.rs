@@ -481,6 +481,7 @@ fn update_request(entry: &mut DownloadEntry, new: NewRequest) {
     let Role::Request(request) = &mut entry.role else { return };
     let request = Arc::make_mut(request);
     request.is_network_only = new.is_network_only;
+    request.series = new.series.or(request.series);
     if new.mount_point.is_some() {
         request.mount_point = new.mount_point;
     }

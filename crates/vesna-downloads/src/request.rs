@@ -28,6 +28,8 @@ pub struct NewRequest {
     pub default_label: Option<Label>,
     /// The tags of a recent search result, by which the request can be found again.
     pub tags: Option<Box<Tags>>,
+    /// Equal for the files that one search has found in one visible directory, which share routes.
+    pub series: Option<u64>,
     /// The files to fetch, if the content is a collection. The default is [`Selection::Added`] or,
     /// if that edition is open already, every file that is not declined.
     pub selection: Option<Selection>,
@@ -48,6 +50,7 @@ impl From<ContentHash> for NewRequest {
             label: None,
             default_label: None,
             tags: None,
+            series: None,
             selection: None,
             stable_link: None,
             edition_rank: None,
@@ -96,6 +99,9 @@ pub struct Request {
     /// The tags of a hit, which may have the words by which the user found the file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tags: Option<Box<Tags>>,
+    /// See [`NewRequest::series`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub series: Option<u64>,
     /// What each waiting command has selected, for the case that the content is a collection.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub selections: Vec<Selection>,

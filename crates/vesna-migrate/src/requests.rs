@@ -122,6 +122,7 @@ fn convert_request(old: &OldRequest) -> Request {
         output_path: old.output_path.clone(),
         mount_point: old.mount_point.clone(),
         tags: old.tags.clone(),
+        series: None,
         selections: old.selection.iter().chain(&old.other_selection).cloned().collect(),
         is_network_only: false,
     }

@@ -17,6 +17,7 @@ mod storage;
 mod streams;
 
 use std::collections::HashSet;
+use std::hash::RandomState;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -66,6 +67,8 @@ pub(crate) struct DownloadDriver {
     background_hashes: HashSet<ContentHash>,
     /// The hashes that have left the list since [`Self::take_removed_hashes`].
     removed_hashes: HashSet<ContentHash>,
+    /// Numbers the series. Its key is random, since the IDs of searches repeat after a restart.
+    series_hasher: RandomState,
 }
 
 impl DownloadDriver {
@@ -103,6 +106,7 @@ impl DownloadDriver {
             imported_hashes: HashSet::new(),
             background_hashes: HashSet::new(),
             removed_hashes: HashSet::new(),
+            series_hasher: RandomState::new(),
         };
         downloads.restore_lookups(context);
         downloads

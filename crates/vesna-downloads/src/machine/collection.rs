@@ -137,7 +137,7 @@ impl Downloads {
             ..SavedCollection::default()
         };
         self.last_id += listing.files.len() as u64;
-        let request = Request { tags: None, selections: Vec::new(), ..request };
+        let request = Request { tags: None, series: None, selections: Vec::new(), ..request };
         let (collection, selected) = Collection::from_saved(request, saved, listing.clone());
         let label = Label { name: listing.title.clone(), ..Label::default() };
         let mut entry = DownloadEntry::new(id, hash, label, Role::Collection(collection.into()));

@@ -37,6 +37,13 @@ impl Downloads {
         files.map(|entry| self.describe_entry(entry)).collect()
     }
 
+    /// Returns the [series](crate::NewRequest::series) of a waiting request for `hash`, and the size
+    /// that its search has given.
+    pub fn find_series(&self, hash: ContentHash) -> Option<(u64, u64)> {
+        let mut entries = self.entries.iter_by_hash(hash);
+        entries.find_map(|entry| entry.get_waiting_request()?.series.zip(entry.label.size))
+    }
+
     /// Returns the IDs of the entries, cleared or not, whose file is at `path`.
     pub fn list_ids_by_path(&self, path: &Path) -> Vec<u64> {
         self.entries.iter_by_path(path).map(|entry| entry.id).collect()

@@ -33,6 +33,8 @@ impl DownloadDriver {
                 self.set_initial_weight(context, hash);
                 if let Some(entry) = self.find_list_entry(hash) {
                     context.protocol.set_download_collection(context.time, hash, &entry);
+                } else if let Some((series, size)) = self.machine.find_series(hash) {
+                    context.protocol.set_download_series(hash, series, size);
                 }
                 self.copy_status(context, hash);
                 // The library may have gained the file since the recovery has looked there.

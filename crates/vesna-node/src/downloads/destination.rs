@@ -1,6 +1,7 @@
 //! Refuses at once a destination that would fail only after the transfer.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::NewRequest;
@@ -26,6 +27,8 @@ impl DownloadDriver {
     ) {
         for request in &mut requests {
             self.resolve_collection_directory(request);
+            let series = context.protocol.find_recent_series(request.hash);
+            request.series = series.map(|series| self.series_hasher.hash_one(series));
             let link = request.stable_link.as_deref();
             let lookup =
                 link.and_then(|link| context.resolver.find_recent_lookup(request.hash, link));

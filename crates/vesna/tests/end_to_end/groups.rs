@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use crate::catalogs::{get_text, wait_for_mirror};
 use crate::deposits::{start_deposit, wait_for_deposit};
+use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::mirror::get_mirror_status;
 use crate::mirror_import::compute_hash;
@@ -55,6 +56,25 @@ fn collection_from_its_publisher_and_from_a_mirror_of_its_shard_needs_few_locato
     second_listener.expect_success(&["get", &get_text(&collection, "hash")]);
     assert_episodes(&second_listener, "data/downloads/List", &members);
     assert_few_locators(&second_listener);
+}
+
+#[test]
+fn series_from_a_search_needs_few_locators_after_a_restart() {
+    let [mut listener, mut holder] = start_line();
+    let members = share_files(&holder, "talks/");
+    wait_until(|| listener.query_json(&["search", "talks"]).len() == FILE_COUNT);
+    holder.kill();
+    let items = Vec::from_iter(members.iter().map(|member| json!({ "hash": member.hash })));
+    let _: Value =
+        connect_client(&listener).post("downloads/batch", &json!({ "items": items })).unwrap();
+
+    listener.kill();
+    holder.run(&[]);
+    holder.wait_for_indexing();
+    listener.run(&[]);
+    wait_until(|| list_downloads(&listener).iter().all(|it| it["state"] == "completed"));
+    assert_episodes(&listener, "data/downloads", &members);
+    assert_few_locators(&listener);
 }
 
 #[test]

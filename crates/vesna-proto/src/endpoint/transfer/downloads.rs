@@ -14,7 +14,7 @@ use crate::endpoint::Context;
 use crate::route::Origin;
 use crate::stats::DropReason;
 use crate::wire::{Cell, Label, RouteError};
-use crate::{ContentHash, DownloadStatus, Event, FileInfo, FileKind, LinkId, Time};
+use crate::{ContentHash, DownloadStatus, Event, FileInfo, FileKind, LinkId, SearchId, Time};
 
 pub(crate) struct DownloadTable {
     downloads: DownloadSet,
@@ -92,6 +92,17 @@ impl DownloadTable {
                 self.table.batches.add_list_source(now, &source);
             }
         }
+    }
+
+    /// Lets a download that is in no batch share its routes with the other files of `series`.
+    pub(crate) fn join_series(&mut self, key: DownloadKey, series: u64, size: u64) {
+        if let Some(download) = self.downloads.get_mut(&key) {
+            download.join_series(&mut self.table.batches, series, size);
+        }
+    }
+
+    pub(crate) fn find_cached_series(&self, hash: ContentHash) -> Option<(SearchId, &str)> {
+        self.hit_cache.find_series(hash)
     }
 
     /// Returns whether a copy of `entry` will probably need no locator.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::Source;
 use crate::wire::list::get_text_len;
-use crate::{ContentHash, FileInfo, Time};
+use crate::{ContentHash, FileInfo, SearchId, Time};
 
 /// About 4,000 hits for one file each, or 7,000 files in lists. Further ones evict the oldest.
 const MAX_BYTES: usize = 3_500_000;
@@ -75,6 +75,13 @@ impl HitCache {
 
     pub(super) fn list_files(&self, hash: ContentHash) -> Vec<FileInfo> {
         self.list_serials(hash).iter().map(|serial| (*self.entries[serial].file).clone()).collect()
+    }
+
+    /// Returns the search and the visible directory of the oldest hit for `hash` that has both.
+    pub(super) fn find_series(&self, hash: ContentHash) -> Option<(SearchId, &str)> {
+        let entries = self.list_serials(hash).into_iter().map(|serial| &self.entries[&serial]);
+        let mut entries = entries.filter(|entry| !entry.file.directory.is_empty());
+        entries.find_map(|entry| Some((entry.route.search?, entry.file.directory.as_str())))
     }
 
     pub(super) fn remove_expired(&mut self, now: Time) {

@@ -42,6 +42,18 @@ impl Download {
         self.join(batches, Membership::from_entry(self.hash, entry), Some(entry.list));
     }
 
+    /// Joins the batch of `series`, unless a list or a cached hit has given the download one.
+    pub(crate) fn join_series(&mut self, batches: &mut Batches, series: u64, size: u64) {
+        if self.membership.is_none() {
+            let file = FileInfo::new_unnamed(self.hash, size);
+            self.join(
+                batches,
+                Membership::new(file, None, Some(BatchId::for_series(series))),
+                None,
+            );
+        }
+    }
+
     /// Adds a search's cached `source`. If that is in a visible directory, the download joins the
     /// others from that search and directory.
     ///

@@ -28,6 +28,10 @@ impl BatchId {
         Self::derive("vesna directory batch", scope, directory)
     }
 
+    pub(super) fn for_series(series: u64) -> Self {
+        Self::derive("vesna series batch", &series.to_be_bytes(), "")
+    }
+
     fn derive(purpose: &str, scope: &[u8], name: &str) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key(purpose);
         hasher.update(&[scope.len() as u8]).update(scope).update(name.as_bytes());
