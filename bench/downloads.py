@@ -46,13 +46,16 @@ class Node:
         result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=True)
         return result.stdout.decode()
 
-    def send_request(self, path: str, body: object = None) -> Any:
+    def open_request(self, path: str, body: object = None) -> Any:
         request = urllib.request.Request(
             f"http://{self.endpoint['address']}/api/{path}",
             data=None if body is None else json.dumps(body).encode(),
             headers={"Authorization": f"Bearer {self.endpoint['token']}"},
         )
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+
+    def send_request(self, path: str, body: object = None) -> Any:
+        with self.open_request(path, body) as response:
             return json.load(response)
 
     def read_cpu_time_s(self) -> float:
