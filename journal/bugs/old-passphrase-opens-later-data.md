@@ -1,4 +1,4 @@
-# An old passphrase and an old copy open later data (a limit of the design)
+# An old passphrase and an old copy open later data
 
 **Found by** a review of [the limits on seizure](../seizure.md#what-remains).
 
@@ -8,11 +8,13 @@ a friendship's secret decrypts its recorded beacons.
 
 **Cause.** A change of the passphrase seals the same master key again.
 
-**Considered, and not built.** The staged copy that adds a passphrase cannot change a key. It takes each tree's and unfinished download's hash
-from its file name, which is a keyed hash in an encrypted directory, and its recovery after a crash assumes that every old file is plaintext.
+**Fix.** A change leaves a marker, and the next start replaces the master key through the staged copy that adds a passphrase. A running node restarts at once. Two earlier objections no longer held.
+The restore has since made the recovery after a crash independent of what the old files are, and the database has the hash behind each keyed name of a tree or an unfinished download.
 
-**Why it stays open.** A second way to rewrite the whole directory risks the only copy of an identity, and gains little: an old copy of the
-directory also has the identity, the friendships' secrets and the mirror's key, which a new master key would not replace. The remedy is a new
-identity, as the volunteers' page now says.
+**Rejected.** Replacing the key within the command would make a change fail on a full disk and at a locked node, when it may be urgent.
 
-**Test.** `known_issue_old_passphrase_and_old_copy_open_later_data`, expected to fail.
+**Cost.** A restart, and space for a second copy of the trees and the unfinished downloads. The trees of pending files are computed again.
+
+**What remains.** An old copy of the directory also has the identity, the friendships' secrets, and the keys of the mirror and the deposits, which stay. So do the related limits above.
+
+**Tests.** `secrets::changed_passphrase_replaces_the_master_key_and_loses_nothing`, and `old_passphrase_and_old_copy_open_no_later_data` in `vesna-store`.

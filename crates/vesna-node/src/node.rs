@@ -165,8 +165,11 @@ fn open_directories(
     passphrase: Option<&str>,
     config: &Config,
 ) -> Result<DataDirectory, Error> {
-    let directory = DataDirectory::open(data_directory, passphrase)?;
+    let mut directory = DataDirectory::open(data_directory, passphrase)?;
     vesna_migrate::import(&directory)?;
+    if let Some(passphrase) = passphrase {
+        directory = vesna_store::renew_master_key(directory, passphrase)?;
+    }
     // A directory that is absent may be on a disk that is attached later.
     if config.download_directory.exists() {
         vesna_store::check_download_directory(&directory, &config.download_directory)?;

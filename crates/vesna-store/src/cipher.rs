@@ -1,7 +1,7 @@
 //! Encryption at rest, or only checksums if the data directory has no passphrase.
 //!
 //! A random master key protects everything, and the passphrase protects only that key. Destroying
-//! its one small file therefore makes every other file unreadable, and all old copies of them.
+//! its two small files therefore makes every other file unreadable, and all old copies of them.
 
 use std::io::{self, BufWriter, Write};
 use std::path::Path;

@@ -87,15 +87,17 @@ pub(crate) fn is_encrypted(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == ENCRYPTED_EXTENSION)
 }
 
-/// Durably writes the plaintext at `source_path` to `base_path`, with the encrypted extension.
+/// Durably writes the content at `source_path`, which `source_cipher` opens, to `base_path`, with the encrypted extension.
 pub(crate) fn write_encrypted_copy(
     source_path: &Path,
+    source_cipher: &Cipher,
     base_path: &Path,
     cipher: &Cipher,
 ) -> io::Result<()> {
-    let (source, path) = (File::open(source_path)?, base_path.with_extension(ENCRYPTED_EXTENSION));
+    let source = ContentFile::open_for_reading(source_path, source_cipher)?;
+    let path = base_path.with_extension(ENCRYPTED_EXTENSION);
     let write_copy = || {
-        let size = source.metadata()?.len();
+        let size = source.file.metadata()?.len();
         let mut copy = ContentFile::open_for_writing(&path, size, cipher)?;
         for offset in (0..size).step_by(CHUNK_LEN) {
             let mut chunk = [0; CHUNK_LEN];

@@ -40,11 +40,11 @@ pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
 pub use self::old_files::has_old_file;
 pub(crate) use self::own_files::list_files;
-pub(crate) use self::passphrase::SealedMasterKey;
 pub use self::passphrase::{
     PassphraseVerifier, change_passphrase, check_passphrase, has_passphrase, is_archive,
     seal_archive, seal_backup, unseal_archive,
 };
+pub(crate) use self::passphrase::{SealedMasterKey, has_outdated_master_key, lock_passphrase};
 pub use self::reader::StateReader;
 pub use self::replacement::{Replacement, finish_replacement, has_unfinished_replacement};
 pub(crate) use self::shared_document::SharedDocument;
@@ -86,7 +86,7 @@ pub(crate) const MIRROR_KEY: &str = "mirror-key";
 /// The name of the log of the downloads and of what the user left out.
 pub(crate) const RESTRICTIONS: &str = "restrictions";
 
-const PASSPHRASE: &str = "passphrase";
+pub(crate) const PASSPHRASE: &str = "passphrase";
 
 /// The name of an empty file that exists from [`DataDirectory::create`] until the identity is saved.
 const CREATION_MARKER: &str = "identity.pending";
@@ -178,6 +178,7 @@ impl DataDirectory {
         let directory = Self::new(path, read_cipher()?, lock_file)?;
         directory.repair_database()?;
         directory.repair_documents();
+        directory.repair_key_files();
         if wipe_markers::has_lost_state(path) {
             directory.mark_unrecorded_downloads()?;
         }

@@ -1,21 +1,26 @@
-//! Adds a passphrase to a data directory that has none, by staging an encrypted copy of each file.
+//! Gives a data directory its first master key or a new one, by staging an encrypted copy of each file.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 use std::{fs, io};
 
+use vesna_proto::ContentHash;
+
 use crate::cipher::Cipher;
 use crate::content_file::PLAINTEXT_EXTENSION;
 use crate::directory::staging::{CONTENT_DIRECTORIES, STAGED, STAGING, resolve_interrupted};
 use crate::directory::{
-    COPIED_DOCUMENTS, DAMAGED_STATE, DataDirectory, IRREPLACEABLE, STATE, TREE_DIRECTORY,
-    build_label, has_passphrase, list_content_files, list_files, parse_file_stem, read_file,
+    COPIED_DOCUMENTS, DAMAGED_STATE, DataDirectory, IRREPLACEABLE, PARTIAL_DIRECTORY, PASSPHRASE,
+    STATE, TREE_DIRECTORY, build_label, check_passphrase, has_outdated_master_key, has_passphrase,
+    list_content_files, list_files, lock_passphrase, parse_file_stem, read_file,
 };
 use crate::error::{IoResultExt, is_damage};
 use crate::file_format::{Format, HEADER_LEN};
+use crate::library_state::ENTRIES;
 use crate::tree_file::TreeFile;
-use crate::{Error, WipeMarkers, content_file, platform};
+use crate::{DOWNLOADS, Error, WipeMarkers, content_file, platform};
 
 /// Encrypts the data directory of a stopped node. Its disk needs space for a second copy of the
 /// unfinished downloads.
@@ -23,13 +28,42 @@ pub fn add_passphrase(path: &Path, passphrase: &str) -> Result<(), Error> {
     if has_passphrase(path) {
         return Err(Error::PassphraseRequired);
     }
-    let source = DataDirectory::open(path, None)?;
+    replace_master_key(&DataDirectory::open(path, None)?, passphrase)
+}
+
+/// Encrypts `directory`, which nothing else uses yet, under a new master key if its passphrase has
+/// changed since it got the present one. Returns the directory, opened with `passphrase`.
+///
+/// If the copy cannot be made, as on a full disk, the directory stays as it is until the next call.
+pub fn renew_master_key(
+    directory: DataDirectory,
+    passphrase: &str,
+) -> Result<DataDirectory, Error> {
+    let path = directory.path().to_owned();
+    if !has_outdated_master_key(&path) {
+        return Ok(directory);
+    }
+    // Another process may have changed the passphrase again since `directory` was opened.
+    let result = lock_passphrase(&path).and_then(|_lock_file| {
+        check_passphrase(&path, Some(passphrase))?;
+        replace_master_key(&directory, passphrase)
+    });
+    if let Err(error) = result {
+        tracing::warn!(cause = ?error.kind(), "cannot replace the key of the former passphrase");
+    }
+    drop(directory);
+    DataDirectory::open(&path, Some(passphrase))
+}
+
+/// Replaces every file of `source` by a copy under a new master key. `source` is unusable afterwards.
+fn replace_master_key(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
+    let path = source.path();
     // The copy has no marker for a file that is lost, so its loss would go unnoticed.
     IRREPLACEABLE.iter().try_for_each(|name| read_file(path, name).map(drop))?;
     // A key with one damaged bit can be found again, unless its plaintext is overwritten.
     source.load_redundant::<serde_json::Value>(crate::mirror::KEY_DOCUMENTS)?;
-    CONTENT_DIRECTORIES.into_iter().try_for_each(|name| check_disk_mounted(&source, name))?;
-    let result = stage_copy(&source, passphrase);
+    CONTENT_DIRECTORIES.into_iter().try_for_each(|name| check_disk_mounted(source, name))?;
+    let result = stage_copy(source, passphrase);
     // Windows cannot replace a file that SQLite has open.
     source.lock_database().close();
     resolve_interrupted(path).and(result)
@@ -49,9 +83,12 @@ fn check_disk_mounted(directory: &DataDirectory, name: &str) -> Result<(), Error
 pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
     let target = DataDirectory::create(&source.get_file_path(STAGING), Some(passphrase))?;
     for path in list_files(source.path())? {
-        copy_record_file(&path, &target)?;
+        copy_record_file(&path, source.cipher(), &target)?;
     }
     source.copy_database(&target)?;
+    // Each stands for a withdrawal that the database lacks.
+    crate::library::copy_markers(source.path(), target.path())
+        .add_context("write in", target.path())?;
     if source.get_file_path(DAMAGED_STATE).exists() {
         // Its plaintext is destroyed, but the user may not have seen its warning.
         let result = target.replace_with(DAMAGED_STATE, true, |_| Ok(()));
@@ -62,10 +99,8 @@ pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(),
     if let Some(keys) = source.load_keys()? {
         target.save_keys(&keys).add_context("write in", target.path())?;
     }
+    copy_content_files(source, &target)?;
     for name in CONTENT_DIRECTORIES {
-        for path in list_content_files(&source.path().join(name)) {
-            copy_content_file(&path, name, &target).add_context("encrypt", &path)?;
-        }
         let path = source.path().join(name);
         check_target_disk(&target.path().join(name), &path).add_context("write in", &path)?;
     }
@@ -78,19 +113,19 @@ pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(),
 
 /// Seals a document or the index again. Markers, copies and leftovers of interrupted writes are
 /// dropped. Of a damaged document that the node can do without, only the header stays.
-fn copy_record_file(path: &Path, target: &DataDirectory) -> Result<(), Error> {
+fn copy_record_file(path: &Path, cipher: &Cipher, target: &DataDirectory) -> Result<(), Error> {
     let name = path.file_stem().unwrap_or_default().to_string_lossy();
-    if name.contains('.') || name == STATE {
+    if name.contains('.') || name == STATE || name == PASSPHRASE {
         return Ok(());
     }
     let content = zeroize::Zeroizing::new(fs::read(path).add_context("read", path)?);
     let damaged = || Error::Damaged { path: path.to_owned() };
     let is_required = IRREPLACEABLE.iter().chain(&COPIED_DOCUMENTS).any(|&known| known == name);
     let sealed = if Format::INDEX.split_header(&content, path).is_ok() {
-        seal_batches(&name, &content[HEADER_LEN..], target.cipher())
+        seal_batches(&name, &content[HEADER_LEN..], cipher, target.cipher())
     } else if let Ok((version, body)) = Format::ANY_DOCUMENT.split_header(&content, path) {
         let label = build_label(&name, version);
-        match Cipher::PLAINTEXT.open(&label, body) {
+        match cipher.open(&label, body) {
             Some(json) => target.cipher().seal(&label, &json),
             None if is_required => return Err(damaged()),
             None => Ok(Vec::new()),
@@ -107,11 +142,16 @@ fn copy_record_file(path: &Path, target: &DataDirectory) -> Result<(), Error> {
 }
 
 /// Seals each batch of a log again, up to the first damaged one.
-fn seal_batches(label: &str, mut log: &[u8], cipher: &Cipher) -> io::Result<Vec<u8>> {
+fn seal_batches(
+    label: &str,
+    mut log: &[u8],
+    source_cipher: &Cipher,
+    cipher: &Cipher,
+) -> io::Result<Vec<u8>> {
     let mut output = Vec::new();
     while let Some((len, rest)) = log.split_first_chunk()
         && let Some((batch, rest)) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)
-        && let Some(records) = Cipher::PLAINTEXT.open(label, batch)
+        && let Some(records) = source_cipher.open(label, batch)
     {
         let sealed = cipher.seal(label, &records)?;
         output.extend((sealed.len() as u32).to_le_bytes());
@@ -121,15 +161,64 @@ fn seal_batches(label: &str, mut log: &[u8], cipher: &Cipher) -> io::Result<Vec<
     Ok(output)
 }
 
-fn copy_content_file(path: &Path, subdirectory: &str, target: &DataDirectory) -> io::Result<()> {
-    let Some(hash) = parse_file_stem(path) else { return Ok(()) };
-    let extension = path.extension().unwrap_or_default();
-    let target_path = target.get_content_path(subdirectory, &hash).with_extension(extension);
-    platform::create_durable_directory(&target.path().join(subdirectory))?;
-    if extension == PLAINTEXT_EXTENSION {
-        return content_file::write_encrypted_copy(path, &target_path, target.cipher());
+/// Copies the trees and the unfinished downloads. Under a master key, their names are keyed hashes,
+/// so the database supplies the hashes. A tree that it does not name is computed again.
+fn copy_content_files(source: &DataDirectory, target: &DataDirectory) -> Result<(), Error> {
+    let copy_file = |path: &Path, subdirectory, hash: &ContentHash| {
+        copy_content_file(path, source.cipher(), subdirectory, hash, target)
+            .add_context("encrypt", path)
+    };
+    let list_paths = |name| list_content_files(&source.path().join(name));
+    if source.cipher().master_key().is_none() {
+        for name in CONTENT_DIRECTORIES {
+            for path in list_paths(name) {
+                parse_file_stem(&path).map_or(Ok(()), |hash| copy_file(&path, name, &hash))?;
+            }
+        }
+        return Ok(());
     }
-    match TreeFile::open(path, &Cipher::PLAINTEXT) {
+    let requests = source.load_requests()?;
+    let members = requests.listings.values().flat_map(|listing| &listing.files);
+    let hashes = requests.rows.values().map(|row| row.hash).chain(members.map(|file| file.hash));
+    let mut partial_paths = HashMap::<_, Vec<_>>::new();
+    for path in list_paths(PARTIAL_DIRECTORY) {
+        partial_paths.entry(path.with_extension("")).or_default().push(path);
+    }
+    for hash in hashes {
+        let paths = partial_paths.remove(&source.get_content_path(PARTIAL_DIRECTORY, &hash));
+        paths.iter().flatten().try_for_each(|path| copy_file(path, PARTIAL_DIRECTORY, &hash))?;
+    }
+    // A start deletes it, unless it waits for its request to be repeated.
+    if let Some(path) = partial_paths.keys().next() {
+        return Err(io::Error::other("no request has this download")).add_context("encrypt", path);
+    }
+    let mut result = Ok(());
+    let mut copy_tree = |hash: ContentHash| {
+        let [path, target_path] =
+            [source, target].map(|it| it.get_content_path(TREE_DIRECTORY, &hash));
+        if result.is_ok() && path.exists() && !target_path.exists() {
+            result = copy_file(&path, TREE_DIRECTORY, &hash);
+        }
+    };
+    source.visit_rows(ENTRIES, |_, entry| copy_tree(entry.hash))?;
+    source.visit_rows(DOWNLOADS, |_, record| copy_tree(record.hash))?;
+    result
+}
+
+fn copy_content_file(
+    path: &Path,
+    cipher: &Cipher,
+    subdirectory: &str,
+    hash: &ContentHash,
+    target: &DataDirectory,
+) -> io::Result<()> {
+    let extension = path.extension().unwrap_or_default();
+    let target_path = target.get_content_path(subdirectory, hash).with_extension(extension);
+    platform::create_durable_directory(&target.path().join(subdirectory))?;
+    if extension == PLAINTEXT_EXTENSION || content_file::is_encrypted(path) {
+        return content_file::write_encrypted_copy(path, cipher, &target_path, target.cipher());
+    }
+    match TreeFile::open(path, cipher) {
         // A complete tree is computed again if a power loss damages it.
         Ok(mut tree) => tree.copy_to(&target_path, target.cipher(), subdirectory != TREE_DIRECTORY),
         Err(error) if is_damage(&error) => Ok(()),

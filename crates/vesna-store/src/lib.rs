@@ -75,7 +75,7 @@ pub use download::{
     OutputKind, SeriesContent, StoredPath, StreamBlock, Tombstone, TombstoneLocation,
     check_download_directory, check_mount_point, expects_collection, find_mount_point,
 };
-pub use encrypt::add_passphrase;
+pub use encrypt::{add_passphrase, renew_master_key};
 pub use error::{CatalogError, CollectionError, Error, ErrorKind, ExportError, PublicationError};
 pub use event::{DownloadChange, DownloadEvent, Event, EventQueue, IndexProgress};
 pub use export::{

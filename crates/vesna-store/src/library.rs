@@ -98,6 +98,7 @@ pub(crate) use self::hashing::compute_file_hash;
 pub use self::held_files::DownloadLookup;
 pub use self::listing::{LocalFile, Page};
 use self::log::MAX_BATCH_LEN;
+pub(crate) use self::markers::copy_markers;
 pub use self::names::{RECORDING_EXTENSIONS, is_hidden, is_recording};
 pub use self::omission::{Omission, OmissionPage, OmissionReason};
 pub(crate) use self::paths::serialize_path_lossily;

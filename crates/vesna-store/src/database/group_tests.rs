@@ -159,8 +159,7 @@ fn damaged_row_in_a_group_is_a_loss_of_its_own_table_only() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the master key is kept")]
-fn known_issue_old_passphrase_and_old_copy_open_later_data() {
+fn old_passphrase_and_old_copy_open_no_later_data() {
     let (root, directory) = create_directory();
     let key_path = directory.get_file_path("passphrase");
     let old_key_file = fs::read(&key_path).unwrap();
@@ -168,9 +167,10 @@ fn known_issue_old_passphrase_and_old_copy_open_later_data() {
     crate::change_passphrase(root.path(), "passphrase", "another one").unwrap();
     let mut changes = Changeset::default();
     changes.put(TABLES[0], &1, &"later".to_owned());
-    DataDirectory::open(root.path(), Some("another one")).unwrap().commit(changes).unwrap();
+    let directory = DataDirectory::open(root.path(), Some("another one")).unwrap();
+    crate::renew_master_key(directory, "another one").unwrap().commit(changes).unwrap();
+    let load_rows = |passphrase| DataDirectory::open(root.path(), passphrase)?.load_rows(TABLES[0]);
+    assert_eq!(load_rows(Some("another one")).unwrap(), [(1, "later".to_owned())]);
     fs::write(key_path, old_key_file).unwrap();
-    let rows =
-        DataDirectory::open(root.path(), PASSPHRASE).and_then(|old| old.load_rows(TABLES[0]));
-    assert!(rows.unwrap_or_default().is_empty(), "known issue: the master key is kept");
+    assert_eq!(load_rows(PASSPHRASE).unwrap_or_default(), []);
 }

@@ -153,7 +153,7 @@ pub(super) fn encrypt_old_partials(directory: &DataDirectory) {
         let (tree_path, copy_path) = (path.with_extension("tree"), path.with_extension("new"));
         TreeFile::open(&tree_path, cipher)?.copy_to(&copy_path, cipher, true)?;
         fs::rename(&copy_path, &tree_path)?;
-        content_file::write_encrypted_copy(path, path, cipher)?;
+        content_file::write_encrypted_copy(path, cipher, path, cipher)?;
         fs::remove_file(path)
     };
     for path in list_content_files(&directory.path().join(PARTIAL_DIRECTORY)) {

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use super::lock::{self, LOCK_FILE, LockFile};
+use super::passphrase::PASSPHRASE_COPY;
 use super::staging;
 use super::wipe_markers::is_disk_unmounted;
 use super::{
@@ -28,9 +29,12 @@ pub fn destroy_keys(path: &Path) -> Result<(), Error> {
     for directory in staging::list_directories(path) {
         files.extend(list_files(&directory)?);
     }
-    let key_name = build_file_path(Path::new(""), PASSPHRASE);
+    let key_names = [PASSPHRASE, PASSPHRASE_COPY].map(|name| build_file_path(Path::new(""), name));
     files.sort_by_cached_key(|file| {
-        (!file.ends_with(&key_name), fs::metadata(file).map_or(0, |metadata| metadata.len()))
+        (
+            !key_names.iter().any(|name| file.ends_with(name)),
+            fs::metadata(file).map_or(0, |metadata| metadata.len()),
+        )
     });
     // A failure does not spare the other files. The node may have renamed one in the meantime.
     let results = files.iter().map(|file| {

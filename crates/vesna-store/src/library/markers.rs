@@ -4,8 +4,8 @@
 //! more than the withdrawal's own rows.
 
 use std::collections::HashSet;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use super::keyed_hash::KeyedHash;
 use crate::directory::build_file_path;
@@ -24,6 +24,14 @@ pub(super) fn create_marker(directory: &Path, target: &KeyedHash) {
     if let Err(error) = result.and_then(|_| platform::sync_parent(&path)) {
         tracing::warn!(cause = %error.kind(), "cannot mark a withdrawal");
     }
+}
+
+/// Creates each marker of the data directory `source` in `target`.
+pub(crate) fn copy_markers(source: &Path, target: &Path) -> io::Result<()> {
+    list_markers(source).iter().try_for_each(|marked| {
+        let path = build_path(target, marked);
+        platform::build_private_options().open(&path).and_then(|_| platform::sync_parent(&path))
+    })
 }
 
 /// A marker that stays makes the next start repeat its withdrawal, which only offers less.

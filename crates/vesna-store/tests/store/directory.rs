@@ -143,7 +143,7 @@ fn lost_or_damaged_irreplaceable_file_is_named() {
         let file_path = root.path().canonicalize().unwrap().join(format!("{name}.vesna"));
         let content = fs::read(&file_path).unwrap();
         damage_file(&file_path, flip_middle_byte);
-        if [IDENTITY, FRIENDS].contains(&name) {
+        if name != SHARES {
             damage_file(&file_path.with_extension("copy.vesna"), flip_middle_byte);
         }
         assert!(matches!(load_all(), Err(Error::Damaged { path }) if path == file_path), "{name}");
@@ -153,6 +153,21 @@ fn lost_or_damaged_irreplaceable_file_is_named() {
         fs::write(&file_path, content).unwrap();
     }
     load_all().unwrap();
+}
+
+#[test]
+fn damaged_master_key_returns_from_its_copy_under_the_last_passphrase() {
+    let root = tempfile::tempdir().unwrap();
+    DataDirectory::create(root.path(), Some("first")).unwrap().save(IDENTITY, &7).unwrap();
+    change_passphrase(root.path(), "first", "second").unwrap();
+    // Each start repairs the damaged file, so that the other may be damaged next.
+    for name in ["passphrase.vesna", "passphrase.copy.vesna", "passphrase.vesna"] {
+        damage_file(&root.path().join(name), flip_middle_byte);
+        let result = DataDirectory::open(root.path(), Some("first"));
+        assert!(matches!(result, Err(Error::WrongPassphrase)), "{name}");
+        let directory = DataDirectory::open(root.path(), Some("second")).unwrap();
+        assert_eq!(directory.load(IDENTITY).unwrap(), Some(7));
+    }
 }
 
 #[test]
@@ -262,5 +277,19 @@ fn wipe_overwrites_the_state_and_keeps_other_files() {
         assert!(root.join("share/a.ogg").exists());
         assert!(matches!(wipe(&root.join("share")), Err(Error::NotInitialized { .. })));
         DataDirectory::create(&data, None).unwrap().save(IDENTITY, "new").unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the directory")]
+fn known_issue_database_without_an_intact_row_stops_the_node() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/a.ogg", 1);
+    fixture.index_share("share");
+    fixture.restart(|root| {
+        let data = root.join("data");
+        damage_file(&data.join("state.vesna"), |content| content.fill(7));
+        let result = DataDirectory::open(&data, None).and_then(|it| it.load_requests());
+        assert!(result.is_ok(), "known issue: the directory does not open");
     });
 }

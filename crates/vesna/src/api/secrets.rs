@@ -62,21 +62,21 @@ async fn get_passphrase_state(app: App) -> Json<PassphraseState> {
     Json(PassphraseState { has_passphrase })
 }
 
-/// Changes the passphrase, or stops the node, encrypts its directory and starts it again.
+/// Adds or changes the passphrase. The node stops, and starts again under a new master key.
 async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<()> {
     run_to_completion(move || {
         let PassphraseRequest { current, new } = request;
         let directory = app.data_directory.blocking_lock();
-        if let Some(current) = current {
-            return Ok(vesna_store::change_passphrase(&directory, &current, &new)?);
-        }
-        if vesna_store::has_passphrase(&directory) {
+        if let Some(current) = &current {
+            vesna_store::change_passphrase(&directory, current, &new)?;
+        } else if vesna_store::has_passphrase(&directory) {
             return Err(vesna_store::Error::PassphraseRequired.into());
         }
         let mut config = app.node.get_config().wait()?;
         config.listen = app.node.get_status().wait()?.listen;
         app.node.shut_down().wait()?;
-        let result = vesna_node::add_passphrase(&directory, &new);
+        let result =
+            current.map_or_else(|| vesna_node::add_passphrase(&directory, &new), |_| Ok(()));
         let passphrase = vesna_store::has_passphrase(&directory).then_some(new.as_str());
         *app.successor.blocking_lock() = Some(Node::start(&directory, passphrase, config)?);
         Ok(result?)

@@ -88,7 +88,16 @@ pub(super) fn set_passphrase(data_directory: &Path, arguments: PassphraseArgumen
     let current = arguments.current.read_current(data_directory)?;
     let new =
         require_new(arguments.new_path.as_deref(), "--new-passphrase-file", "New passphrase: ")?;
+    // A node that is locked or has not started gets its new master key at its next start.
+    let is_running = |client: &Client| {
+        client.get::<StartupStatus>("startup").is_ok_and(|it| it.state == StartupState::Running)
+    };
     match current {
+        Some(_) if let Some(client) = Client::connect(data_directory).ok().filter(is_running) => {
+            client
+                .without_timeout()
+                .post_secret("passphrase", &PassphraseRequest { current, new })?
+        }
         Some(current) => vesna_store::change_passphrase(data_directory, &current, &new)?,
         None => match Endpoint::read(data_directory) {
             Ok(endpoint) => Client::new(endpoint)

@@ -150,3 +150,15 @@ fn feed_lists_every_recording_also_while_its_disk_is_absent() {
     assert_eq!(fetch_url(&url), Some(feed));
     assert_eq!(fetch_url(&format!("{url}/{}.mp3", blake3::hash(b"a.mp3"))).unwrap().0, 503);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the network")]
+fn known_issue_plain_feed_sends_its_titles_unencrypted() {
+    let [listener, publisher] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "Ivanov.mp3"));
+    listener.expect_success(&["follow", "add", &link]);
+    listener.expect_success(&["get", &link]);
+    let url = add_feed(&listener, "app", &link);
+    let is_readable = url.starts_with("http://") && fetch_url(&url).unwrap().1.contains("Ivanov");
+    assert!(!is_readable, "known issue: the network sees the titles");
+}

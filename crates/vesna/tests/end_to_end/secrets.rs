@@ -7,7 +7,10 @@ use std::process::{Command, Stdio};
 use serde_json::json;
 use vesna::api::Client;
 
-use crate::harness::{TestNode, get_binary_path, send_signal, start_line, wait_until};
+use crate::downloads::connect_client;
+use crate::harness::{
+    TestNode, generate_content, get_binary_path, send_signal, start_line, wait_until,
+};
 use crate::upgrade::Fixture;
 
 const FIRST_PASSPHRASE: [&str; 2] = ["--passphrase-file", "first.txt"];
@@ -82,6 +85,101 @@ fn passphrase_is_added_to_a_running_node_and_then_changed() {
     node.expect_failure(&["run", "--passphrase-file", "first.txt"], "wrong");
     node.run(&["--passphrase-file", "second.txt"]);
     assert_eq!(node.query_json(&["status"])[0]["friend_count"], 1);
+}
+
+#[test]
+fn changed_passphrase_replaces_the_master_key_and_loses_nothing() {
+    for is_running in [true, false] {
+        let [mut node, mut holder] = start_line();
+        node.write_file("first.txt", b"five random words");
+        node.write_file("second.txt", b"five other words");
+        node.expect_success(&["passphrase", "--new-passphrase-file", "first.txt"]);
+        let own_hash = node.share_file("own.mp3", &generate_content(1_000_000));
+        let content = generate_content(3_000_000);
+        let hash = holder.share_file("later.mp3", &content);
+        let set_limit = |holder: &TestNode, limit_kbit: u64| {
+            let changes = json!({ "upload_limit_kbit": limit_kbit });
+            crate::operator::change_settings(&connect_client(holder), &changes).unwrap();
+        };
+        set_limit(&holder, 300);
+        node.wait_for_friends();
+        let mut request =
+            node.build_command(&["get", &hash, "--output", "later.mp3"]).spawn().unwrap();
+        let get_download = |node: &TestNode| node.query_json(&["download", "list"]).pop();
+        let get_verified_bytes =
+            |node: &TestNode| get_download(node).and_then(|it| it["verified_bytes"].as_u64());
+        wait_until(|| get_verified_bytes(&node) > Some(50_000));
+        request.kill().unwrap();
+        request.wait().unwrap();
+        holder.stop_process();
+        let verified_bytes = get_verified_bytes(&node);
+        let old_key_file = node.read_file("data/passphrase.vesna");
+
+        if !is_running {
+            node.stop_process();
+        }
+        let change = ["passphrase", "--new-passphrase-file", "second.txt"];
+        node.expect_success(&[&change[..], &FIRST_PASSPHRASE].concat());
+        if !is_running {
+            node.run(&["--passphrase-file", "second.txt"]);
+        }
+        wait_until(|| get_verified_bytes(&node) >= verified_bytes);
+        holder.run(&[]);
+        set_limit(&holder, 0);
+        wait_until(|| get_download(&node).is_some_and(|it| it["state"] == "completed"));
+        assert!(node.read_file("later.mp3") == content);
+        holder.expect_success(&["get", &own_hash]);
+
+        node.stop_process();
+        node.write_file("data/passphrase.vesna", &old_key_file);
+        let export = ["backup", "export", "backup", "--backup-passphrase-file", "first.txt"];
+        node.expect_failure(&[&export[..], &FIRST_PASSPHRASE].concat(), "damaged");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn added_passphrase_keeps_a_withdrawal_that_the_database_has_refused() {
+    let mut node = TestNode::new();
+    node.init(&[]);
+    node.run_with_faulty_disk();
+    node.share_file("withdrawn.mp3", b"withdrawn");
+    node.share_file("offered.mp3", b"offered");
+    node.set_writes_failing(true);
+    node.build_command(&["share", "remove", "radio/withdrawn.mp3"]).output().unwrap();
+    node.kill();
+    node.write_file("first.txt", b"five random words");
+    node.expect_success(&["passphrase", "--new-passphrase-file", "first.txt"]);
+    node.run(&FIRST_PASSPHRASE);
+    node.wait_for_indexing();
+    assert_eq!(node.query_json(&["share", "files"]).len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the locked node")]
+fn known_issue_locked_node_lists_its_downloads_for_the_wipe() {
+    let [node, holder] = start_line();
+    node.expect_success(&["get", &holder.share_file("a.mp3", b"a"), "--output", "private.mp3"]);
+    node.write_file("first.txt", b"five random words");
+    node.expect_success(&["passphrase", "--new-passphrase-file", "first.txt"]);
+    connect_client(&node).post::<()>("lock", &()).unwrap();
+    let inventory = connect_client(&node).get::<serde_json::Value>("wipe").unwrap_or_default();
+    assert!(
+        !inventory.to_string().contains("private.mp3"),
+        "known issue: the locked node lists it"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the disk")]
+fn known_issue_plain_disk_names_a_deleted_file() {
+    let mut node = TestNode::start();
+    node.share_file("offered.mp3", b"offered");
+    node.share_file("Ivanov.mp3", b"deleted");
+    fs::remove_file(node.resolve_path("radio/Ivanov.mp3")).unwrap();
+    crate::pending::wait_for_omission(&node, "radio/Ivanov.mp3", "missing");
+    node.stop_process();
+    assert!(!contains_text(&node, "data", "Ivanov"), "known issue: the disk has the name");
 }
 
 pub(crate) fn start_encrypted_node() -> TestNode {
