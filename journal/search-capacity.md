@@ -38,6 +38,19 @@ line, with nothing left for a download. It sends 365 a second, each in a packet 
 
 `known_issue_slow_holder_misses_searches_at_the_peak` stays, at 92% instead of 80%.
 
+### No share of the line reaches the target
+
+On 53be5599, seed 1 has 80.1% on `peak` and 81.1% on `slow-lines`, and seed 5 of `slow-lines` has 95.5%. The other seven runs have 100%. Every miss of
+seed 1 is a file whose only copy is on that holder.
+
+| Simulated, 60 s | Hits get 80% of a line, or 40% while data waits | Always 95% |
+| --- | --- | --- |
+| Recall, %: `peak`, seed 1; `slow-lines`, seeds 1 and 5 | 80.1; 81.1, 95.5 | 92.5; 90.3, 100 |
+| The six fetches from that holder on `peak`, Mbit/s together | 0.58 | 0.14, with two breaks |
+
+So even a line that serves almost no download misses 99%. Beside downloads, 447 hits a second would have 144 bytes each. A hit's key, tag, ticket and
+description take 186 without any header or route. Only a second holder, or a deposit, removes this limit.
+
 ## A large holder whose friends are all on ADSL
 
 In seed 3 of `slow-lines`, a holder of 2,827 files was given 20 Mbit/s, its friends at most 2, and eight fetches. Its 239 hits a second take
