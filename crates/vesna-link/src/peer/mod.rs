@@ -1,5 +1,6 @@
 //! One friend: its record, its handshakes and its connection.
 
+mod copies;
 mod dial;
 pub(crate) mod download_share;
 mod freezes;
@@ -16,7 +17,7 @@ use vesna_proto::{Beacon, LinkId};
 
 use crate::event::{Event, LinkStatus, OfflineReason, Transport};
 use crate::friend::beacon::PROXY_MARKER;
-use crate::friend::own_addresses::is_dialable;
+use crate::friend::own_addresses::{is_dialable, is_private};
 use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
 use crate::friend::serials::get_next_serial;
@@ -26,6 +27,7 @@ use crate::transport::quic::session::Session;
 use crate::transport::signal::Signal;
 
 use crate::transport::Context;
+use copies::CopyBackoff;
 use download_share::DownloadShare;
 use freezes::FreezeSeries;
 use handshake::Handshake;
@@ -44,6 +46,7 @@ pub(crate) struct Peer {
     keys: Keyring,
     schedule: DialSchedule,
     freezes: FreezeSeries,
+    copies: CopyBackoff,
     /// At most one for each transport and direction, except for TCP dials that have had no reply.
     handshakes: Vec<Handshake>,
     /// Addresses that are not stored, newest first.
@@ -71,6 +74,7 @@ impl Peer {
             proxy: None,
             schedule: DialSchedule::new(now),
             freezes: FreezeSeries::new(now),
+            copies: CopyBackoff::new(now),
             handshakes: Vec::new(),
             candidates: Vec::new(),
             connection: None,
@@ -120,7 +124,11 @@ impl Peer {
     /// Reads the TCP connections, acts on what has arrived, and runs the timers.
     pub(crate) fn advance(&mut self, now: Instant, socket: &mut dyn Socket, context: &mut Context) {
         self.handshakes.iter_mut().for_each(|handshake| handshake.receive_tcp(now, context));
+        let old_instance = self.connection.is_some().then_some(self.instance);
         self.advance_handshakes(now, context);
+        if let Some(old_instance) = old_instance.filter(|&old| old != self.instance) {
+            self.copies.record_replacement(now, old_instance, self.instance);
+        }
         if let Err(reason) = self.advance_connection(now, socket, context) {
             if reason == OfflineReason::NoReply {
                 self.schedule.record_timeout(now);
@@ -128,6 +136,12 @@ impl Peer {
             self.handle_failure(now, reason, context);
         }
         self.freezes.advance(now, self.connection.as_deref().map(Connection::get_last_ack_time));
+    }
+
+    /// Returns whether the friend's dial with `serial` is to be answered.
+    fn may_accept_dial(&self, now: Instant, serial: u64, context: &Context) -> bool {
+        !(self.connection.is_some() && self.copies.is_holding(now))
+            && self.is_new_dial(now, serial, context)
     }
 
     /// Drops the connection and the handshakes, and dials again. With a proxy, the connection's last
@@ -275,13 +289,24 @@ impl Peer {
 
     /// Stores the connection's address, followed by those that the friend has advertised. Returns
     /// whether that changed the record.
+    ///
+    /// A friend on the local network advertises no public address that this node does not observe,
+    /// so the last public one of each family is kept until the friend has another.
     fn store_addresses(&mut self, advertised: Option<Vec<SocketAddr>>) -> bool {
         let old = &self.friend.learned_addresses;
         let current = self.get_address().filter(is_dialable).or(old.first().copied());
         let others = advertised.unwrap_or_else(|| old.iter().skip(1).copied().collect());
         let others =
             others.into_iter().filter(|address| Some(*address) != current && is_dialable(address));
-        let addresses: Vec<_> = current.into_iter().chain(others).collect();
+        let mut addresses: Vec<_> = current.into_iter().chain(others).collect();
+        if current.is_some_and(|address| is_private(&address) && !address.ip().is_loopback()) {
+            for is_ipv4 in [true, false] {
+                let is_public = |own: &&SocketAddr| own.is_ipv4() == is_ipv4 && !is_private(own);
+                if !addresses.iter().any(|own| is_public(&own)) {
+                    addresses.extend(old.iter().find(is_public));
+                }
+            }
+        }
         let is_changed = addresses != *old;
         self.friend.learned_addresses = addresses;
         is_changed

@@ -92,7 +92,7 @@ impl Peer {
         let opened = self.keys.iter_accepted_secrets().find_map(open_token);
         match opened {
             Some((Token { serial, stream_number: 0 }, tls, secret))
-                if self.is_new_dial(now, serial, context) =>
+                if self.may_accept_dial(now, serial, context) =>
             {
                 let group = StreamGroup::accept(now, stream, (tls, serial))?;
                 self.accept_dial(now, &secret, serial, (Carrier::Tcp(group), None), context);
@@ -142,7 +142,7 @@ impl Peer {
             Ok(Envelope::Handshake(packet)) => {
                 if is_dial_allowed
                     && packet.is_from_dialer
-                    && self.is_new_dial(time, packet.serial, context)
+                    && self.may_accept_dial(time, packet.serial, context)
                 {
                     let carrier = (Carrier::Udp(vec![source]), answer_ip);
                     self.accept_dial(time, &secret, packet.serial, carrier, context);

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use vesna_link::InterfaceAddress;
 
-use crate::CLEAN_LINE;
 use crate::nat::carry_beacon;
 use crate::network::{End, Network};
+use crate::{CLEAN_LINE, assert_connected};
 
 const FALSE_ADDRESS: ([u8; 4], u16) = ([198, 51, 100, 66], 666);
 
@@ -49,6 +49,29 @@ fn a_beacon_has_no_address_that_half_of_the_connected_friends_contradict() {
         let (mut network, ends) = create_star(liar_count, 2 * liar_count + 1);
         assert!(!detect_false_dial(&mut network, ends, true), "{liar_count} liars");
     }
+}
+
+#[test]
+fn friends_that_have_met_on_a_local_network_keep_their_public_addresses() {
+    let mut network = Network::new(1, &[CLEAN_LINE; 2]);
+    let ends = network.add_friendship(0, 1);
+    let move_node = |network: &mut Network, node: usize, ip: [u8; 4]| {
+        network.nodes[node].socket.address.set_ip(ip.into());
+        network.restart(node, 0);
+    };
+    // Neither keeps the address of the invite.
+    for node in 0..2 {
+        move_node(&mut network, node, [203, 0, 113, node as u8]);
+        network.run_for(10.0);
+    }
+    (0..2).for_each(|node| move_node(&mut network, node, [192, 168, 1, node as u8]));
+    let (now, local_address) = (network.now, network.nodes[1].socket.address);
+    network.nodes[0].links.add_candidates(now, ends[0].link, &[local_address]);
+    network.run_for(10.0);
+    assert_connected(&mut network, ends);
+    (0..2).for_each(|node| move_node(&mut network, node, [203, 0, 113, node as u8]));
+    network.run_for(10.0);
+    assert_connected(&mut network, ends);
 }
 
 #[test]

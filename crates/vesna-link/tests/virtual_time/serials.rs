@@ -58,6 +58,24 @@ fn a_copy_with_any_fast_clock_does_not_lock_the_original_out() {
 }
 
 #[test]
+fn two_copies_replace_each_other_ever_more_rarely_and_the_one_that_stays_gets_the_link() {
+    let (mut network, ends, copy) = create_copy();
+    network.restart(2, 0);
+    for _ in 0..60 {
+        network.run_for(10.0);
+        let down_count = network.nodes[0].links.get_stats().down_count;
+        assert!(down_count <= 20, "{down_count} connections were replaced");
+    }
+    let (stopped, other) = match network.get_friend(copy).is_up {
+        true => (copy, ends[1]),
+        false => (ends[1], copy),
+    };
+    network.nodes[stopped.node].is_running = false;
+    network.run_for(45.0);
+    assert_connected(&mut network, [ends[0], other]);
+}
+
+#[test]
 fn an_original_that_starts_after_the_copy_connects() {
     for original_hours in [0, -9] {
         let (mut network, ends, _) = create_copy();
