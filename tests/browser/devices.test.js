@@ -225,6 +225,18 @@ test("the phone browses the catalog that the owner has saved", async () => {
   await clickButton(phone, "Close the player");
 });
 
+test("the phone goes on playing from its position when its network returns", async () => {
+  await clickButton(findRow(phone, FIRST_NAME), "Play");
+  await phone.waitForFunction(() => document.querySelector("video").readyState > 1);
+  await seekTo(phone, 100);
+  await waitForAudio(phone, 100);
+  await phone.route("**/api/**", (route) => route.abort());
+  await phone.waitForFunction(() => document.querySelector("video").src === "");
+  await phone.unroute("**/api/**");
+  await waitForAudio(phone, 100);
+  await clickButton(phone, "Close the player");
+});
+
 test("the phone says that the computer does not answer, even before its first response", async () => {
   await phone.route("**/api/*", (route) => route.abort());
   await phone.reload();

@@ -295,8 +295,26 @@ async function checkAccess(own) {
     closePlayer();
     showToast(translate("error.stream_absent"));
   } else if (status === null || status === 401) {
+    const wasPlaying = !media.paused;
     showFailure(own, ...describeError(new ApiError("stopped")));
     discardMedia();
+    if (status === null && wasPlaying) void resumeAfterOutage(own);
+  }
+}
+
+/**
+ * Plays `own` again once the node answers for its file, as when a phone's network returns.
+ * @param {Track} own
+ */
+async function resumeAfterOutage(own) {
+  const deadline = Date.now() + MAX_RESUME_DELAY_MS;
+  while (own === track && !own.isPaused && Date.now() < deadline) {
+    await new Promise((resolve) => setTimeout(resolve, STALL_POLL_INTERVAL_MS));
+    const status = own === track ? await fetchHeadStatus(getStreamUrl(own.file.hash)) : null;
+    if (status === null) continue;
+    const isDue = own === track && !own.isPaused && Date.now() < deadline;
+    if (status === 200 && isDue) void loadTrack(own.file, own.prepare, own);
+    return;
   }
 }
 
