@@ -84,7 +84,8 @@ impl Label {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Request {
-    /// If present, the hash is only the result of the last lookup of this link.
+    /// If present, the hash is only the result of the last lookup of this link. For an opened
+    /// collection, it is the link whose redirects the directory follows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stable_link: Option<Box<str>>,
     /// The rank of that result.

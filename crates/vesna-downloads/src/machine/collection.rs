@@ -46,8 +46,11 @@ pub struct NewEdition {
     pub origin: CollectionOrigin,
     /// Whether its key is revoked or redirected, so that anyone may have signed with it.
     pub is_key_retired: bool,
-    /// The collections under other keys whose links now lead to this edition through redirects.
-    pub redirected_ids: BTreeSet<u64>,
+    /// A link that the user follows and that leads to this edition.
+    pub followed_link: Option<String>,
+    /// The collections under other keys whose links now lead to this edition through redirects,
+    /// each with that link.
+    pub redirected_links: BTreeMap<u64, String>,
     /// The directory that the storage has reserved, for the case that it follows no other edition.
     pub vacant_directory: PathBuf,
     /// The directory that it prefers to `vacant_directory`, since that has files of its series.
@@ -109,7 +112,9 @@ impl Downloads {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
             // Anyone can redirect a link to this key, so a later link gains no control of the directory.
-            request.stable_link = earlier.request.stable_link.clone().or(request.stable_link);
+            let redirected_link = earlier_id.and_then(|id| edition.redirected_links.get(&id));
+            request.stable_link = (earlier.request.stable_link.clone())
+                .or_else(|| redirected_link.map(|link| link.as_str().into()));
             if request.output_path.as_deref() == Some(&directory) || prefetched_hashes.is_some() {
                 request.output_path = earlier.request.output_path.clone();
             }
@@ -137,7 +142,10 @@ impl Downloads {
             ..SavedCollection::default()
         };
         self.last_id += listing.files.len() as u64;
-        let request = Request { tags: None, series: None, selections: Vec::new(), ..request };
+        let stable_link = (request.stable_link.take())
+            .or_else(|| edition.followed_link.as_deref().map(Into::into));
+        let request =
+            Request { stable_link, tags: None, series: None, selections: Vec::new(), ..request };
         let (collection, selected) = Collection::from_saved(request, saved, listing.clone());
         let label = Label { name: listing.title.clone(), ..Label::default() };
         let mut entry = DownloadEntry::new(id, hash, label, Role::Collection(collection.into()));
@@ -319,7 +327,7 @@ impl Downloads {
             let has_same_key = earlier.listing.publisher_key == listing.publisher_key;
             earlier.listing.title == listing.title
                 && ((has_same_key && earlier.listing.serial <= listing.serial)
-                    || edition.redirected_ids.contains(&entry.id))
+                    || edition.redirected_links.contains_key(&entry.id))
                 && entry.removal.is_none()
                 && (Some(entry.hash) == hash || !edition.is_key_retired)
                 && (Some(entry.hash) == hash
@@ -347,7 +355,7 @@ impl Downloads {
                 is_at_output(earlier) || (may_be_elsewhere && is_update)
             })
             .max_by_key(|(other, earlier)| {
-                let has_same_key = !edition.redirected_ids.contains(&other.id);
+                let has_same_key = !edition.redirected_links.contains_key(&other.id);
                 (has_same_key, earlier.listing.serial, is_at_output(earlier), other.id)
             })
             .map(|(other, _)| other.id)

@@ -32,7 +32,8 @@ pub(crate) fn create_listing(numbers: Range<usize>, publisher_key: Option<&str>)
 pub(crate) fn create_edition(listing: Listing, vacant_directory: PathBuf) -> NewEdition {
     let origin = CollectionOrigin::Stranger;
     NewEdition {
-        redirected_ids: Default::default(),
+        followed_link: None,
+        redirected_links: Default::default(),
         listing: listing.into(),
         stable_link: None,
         origin,

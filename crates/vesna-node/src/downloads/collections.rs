@@ -1,6 +1,6 @@
 //! Passes collections from the store to the state machine.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{CollectionOrigin, NewEdition, Target, TargetKind};
@@ -95,6 +95,20 @@ impl DownloadDriver {
         if let Some(found) = found_directory.as_mut().filter(|_| is_superseded) {
             found.hashes = read.listing.files.iter().map(|file| file.hash).collect();
         }
+        let library = context.protocol.storage().library();
+        let own_link = collection.to_stable_link();
+        let lookup =
+            resolution.or_else(|| context.resolver.find_recent(&read.hash, own_link.as_ref()?));
+        let opens_edition = |link: &StableLink| {
+            own_link.as_ref().filter(|own| own.title == link.title).is_some_and(|own| {
+                let mut known = library.get_resolution(link.clone());
+                known.merge(lookup.into_iter().flat_map(Resolution::iter_announcements));
+                known.get_status(own.key, collection.serial) == EditionStatus::Current
+            })
+        };
+        let follows = library.list_follows();
+        let followed_link =
+            follows.iter().map(|follow| &follow.link).find(|link| opens_edition(link));
         NewEdition {
             listing: read.listing.clone(),
             stable_link: collection.to_stable_link().map(|link| link.to_string()),
@@ -103,34 +117,29 @@ impl DownloadDriver {
                 origin => origin,
             },
             is_key_retired,
-            redirected_ids: self.find_redirected_collections(context, read, resolution),
+            followed_link: followed_link.map(|link| link.to_string()),
+            redirected_links: self.find_redirected_collections(read, opens_edition),
             vacant_directory: read.vacant_directory.clone(),
             found_directory,
         }
     }
 
-    /// Returns the collections under other keys whose links now open `read`, by what the library
-    /// and the lookup of `read` know. The link of a collection is the one by which it was first
-    /// requested, or else that of its key.
+    /// Returns the collections under other keys whose links satisfy `opens_edition`, and those links.
+    /// The link of a collection is the one by which it was first requested, or else that of its key.
     fn find_redirected_collections(
         &self,
-        context: &Context,
         read: &ReadCollection,
-        resolution: Option<&Resolution>,
-    ) -> BTreeSet<u64> {
-        let Some(link) = read.collection.to_stable_link() else { return BTreeSet::new() };
-        let lookup = resolution.or_else(|| context.resolver.find_recent(&read.hash, &link));
-        let opens_edition = |root_link: StableLink| {
-            let mut known = context.protocol.storage().library().get_resolution(root_link);
-            known.merge(lookup.into_iter().flat_map(Resolution::iter_announcements));
-            known.get_status(link.key, read.collection.serial) == EditionStatus::Current
-        };
-        let redirected = self.machine.iter_namesakes(&read.listing).filter(|&(_, key, text)| {
-            let requested = text.and_then(|text| text.parse().and_then(Link::into_stable).ok());
-            let key = requested.map(|link| link.key).or_else(|| PublisherKey::from_stored(key));
-            key.is_some_and(|key| opens_edition(StableLink { key, ..link.clone() }))
-        });
-        redirected.map(|(id, ..)| id).collect()
+        opens_edition: impl Fn(&StableLink) -> bool,
+    ) -> BTreeMap<u64, String> {
+        let redirected =
+            self.machine.iter_namesakes(&read.listing).filter_map(|(id, key, text)| {
+                let link = match text {
+                    Some(text) => text.parse().and_then(Link::into_stable).ok()?,
+                    None => StableLink::new(PublisherKey::from_stored(key)?, &read.listing.title),
+                };
+                opens_edition(&link).then(|| (id, link.to_string()))
+            });
+        redirected.collect()
     }
 
     /// Handles a `directory` that belongs to no collection any more.

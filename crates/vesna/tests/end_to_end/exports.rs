@@ -217,6 +217,18 @@ fn working_key_is_imported_under_the_link_of_its_root_key() {
 }
 
 #[test]
+fn import_after_a_redirect_keeps_the_directory() {
+    let (publisher, listener) = (TestNode::start(), TestNode::start());
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    let first = import_directory(&listener, &export_link(&publisher, &link, "old"));
+    crate::editions::export_key(&publisher);
+    publisher.expect_success(&["publisher", "redirect"]);
+    publish_episode(&publisher, "2.mp3");
+    let second = import_directory(&listener, &export_link(&publisher, &link, "new"));
+    assert_eq!(get_download_directory(&second), get_download_directory(&first));
+}
+
+#[test]
 fn path_of_the_manifest_names_its_export() {
     let (publisher, listener) = (TestNode::start(), TestNode::start());
     let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));

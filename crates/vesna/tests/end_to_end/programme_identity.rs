@@ -61,6 +61,31 @@ fn redirects_keep_the_directory_and_the_deleted_episodes() {
 }
 
 #[test]
+fn directory_follows_the_followed_link_and_not_one_that_a_stranger_has_redirected_to_it() {
+    for is_followed in [false, true] {
+        let [publisher, listener, other] = &start_line();
+        let link = editions::get_stable_link(&publish_episode(publisher, "1.mp3"));
+        let root_path = export_key(publisher);
+        publisher.expect_success(&["publisher", "redirect"]);
+        if is_followed {
+            listener.expect_success(&["follow", "add", &link]);
+        }
+        let edition = publish_episode(publisher, "2.mp3");
+        listener.expect_success(&["get", edition["link"].as_str().unwrap()]);
+        // Without a follow, nothing tells `link` from a stranger's that leads to the same key.
+        publish_episode(publisher, "3.mp3");
+        listener.expect_success(&["get", &link]);
+
+        import_key(other, &root_path);
+        other.expect_success(&["publisher", "redirect"]);
+        publish_episode(other, "4.mp3");
+        listener.expect_success(&["get", &link]);
+        let expected: &[&str] = if is_followed { &["4.mp3"] } else { &["1.mp3", "2.mp3", "3.mp3"] };
+        assert_eq!(list_names(listener, "Эфир"), expected);
+    }
+}
+
+#[test]
 fn restart_keeps_the_intact_copy_of_an_edited_episode() {
     let [mut listener, publisher] = fetch_first_edition(&FIRST_EDITION[..2]);
     listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"take 1, retagged");
