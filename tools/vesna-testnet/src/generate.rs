@@ -62,6 +62,8 @@ enum Preset {
     BenchCopies,
     /// Benchmark: 300 nodes, with 1,600 searches/s and a crowd for one new recording
     BenchNews,
+    /// Benchmark: 300 nodes, with a crowd for one new recording of which a fifth shares it
+    BenchSharedNews,
     /// Benchmark: 250 nodes, with mobile lines cut and other uplinks at a quarter for 90 s
     BenchShutdown,
     /// Benchmark: bench-slow-lines for 600 s, with the fetches of the first half measured
@@ -103,6 +105,7 @@ impl Preset {
             Self::BenchEvening => (1600, 110),
             Self::BenchCopies => (250, 130),
             Self::BenchNews => (300, 80),
+            Self::BenchSharedNews => (300, 150),
             Self::BenchShutdown => (250, 190),
             _ => (200, 150),
         };
@@ -119,7 +122,7 @@ impl Preset {
             Self::BenchSlowLines | Self::BenchSlowLinesLong => Some(0.9),
             Self::BenchEvening | Self::BenchEveningLong => Some(4.0),
             Self::BenchCopies | Self::BenchCopiesLong => Some(9.6),
-            Self::BenchNews | Self::BenchShutdown => Some(8.0),
+            Self::BenchNews | Self::BenchSharedNews | Self::BenchShutdown => Some(8.0),
             _ => None,
         }
     }
@@ -289,6 +292,7 @@ impl GenerateArgs {
             Preset::BenchEveningLong | Preset::BenchCopiesLong => {}
             Preset::BenchSlowLines | Preset::BenchSlowLinesLong => peak.line_mix = LineMix::Slow,
             Preset::BenchNews => incident = Some(Incident::BreakingNews),
+            Preset::BenchSharedNews => incident = Some(Incident::SharedBreakingNews),
             Preset::BenchShutdown => incident = Some(Incident::MobileShutdown),
             Preset::SlowLines => {
                 peak.line_mix = LineMix::Slow;

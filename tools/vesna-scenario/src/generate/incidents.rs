@@ -28,6 +28,9 @@ const NEWS_SEARCH_SHARE: f64 = 0.9;
 const CROWD_SHARE: f64 = 0.4;
 const CROWD_ARRIVAL_S: f64 = 20.0;
 
+/// One in this many users of the crowd shares its downloads in [`Incident::SharedBreakingNews`].
+const USERS_PER_SHARER: usize = 5;
+
 /// The time from the end of the warm-up to the shutdown, and its length.
 const SHUTDOWN_DELAY_S: f64 = 20.0;
 const SHUTDOWN_S: f64 = 90.0;
@@ -44,6 +47,9 @@ pub enum Incident {
     /// From the end of the warm-up, there are four times the searches, nine in ten of them for a
     /// new recording with one holder. 40% of the users fetch it.
     BreakingNews,
+    /// The crowd of [`Self::BreakingNews`], of which a fifth shares its downloads. The other searches
+    /// stay as they were, so a download learns of new holders only by its own locators.
+    SharedBreakingNews,
     /// 20 s after the warm-up, mobile lines are cut and other uplinks fall to a quarter, for 90 s.
     MobileShutdown,
 }
@@ -59,6 +65,7 @@ impl Incident {
     ) {
         match self {
             Self::BreakingNews => add_breaking_news(rng, scenario, users, searches_per_s),
+            Self::SharedBreakingNews => add_shared_news(rng, scenario, users, searches_per_s),
             Self::MobileShutdown => add_mobile_shutdown(rng, scenario, users),
         }
     }
@@ -108,6 +115,23 @@ fn add_breaking_news(
         let fetch = Fetch::new(Id::Number(0), at_s, node, draw_query(rng).to_owned(), file.clone());
         scenario.actions.push(Action::Fetch(Fetch { group: group.clone(), ..fetch }));
     }
+}
+
+fn add_shared_news(
+    rng: &mut StdRng,
+    scenario: &mut Scenario,
+    users: &[NodeId],
+    searches_per_s: f64,
+) {
+    let ordinary_actions = scenario.actions.clone();
+    add_breaking_news(rng, scenario, users, searches_per_s);
+    let crowd = scenario.fetches().filter(|fetch| fetch.group.as_deref() == Some(NEWS_GROUP));
+    let crowd = Vec::from_iter(crowd.cloned());
+    // The crowd is in random order, so the sharers have any lines and any times.
+    let sharers = crowd.iter().step_by(USERS_PER_SHARER);
+    scenario.download_sharers.extend(sharers.map(|fetch| fetch.node));
+    scenario.actions = ordinary_actions;
+    scenario.actions.extend(crowd.into_iter().map(Action::Fetch));
 }
 
 fn add_mobile_shutdown(rng: &mut StdRng, scenario: &mut Scenario, users: &[NodeId]) {
@@ -200,6 +224,20 @@ mod tests {
         }
         let crowd = scenario.fetches().filter(|fetch| is_news(&fetch.group));
         assert_eq!(crowd.map(|fetch| fetch.node).collect::<HashSet<_>>().len(), 120);
+    }
+
+    #[test]
+    fn shared_breaking_news_has_the_same_crowd_of_which_a_fifth_shares() {
+        let list_crowd = |scenario: &Scenario| {
+            let crowd = scenario.fetches().filter(|fetch| fetch.group.as_deref() == Some("news"));
+            Vec::from_iter(crowd.map(|fetch| (fetch.node, fetch.at_s)))
+        };
+        let scenario = generate(Incident::SharedBreakingNews);
+        let (crowd, sharers) = (list_crowd(&scenario), &scenario.download_sharers);
+        assert_eq!(crowd, list_crowd(&generate(Incident::BreakingNews)));
+        assert_eq!(crowd.iter().filter(|(node, _)| sharers.contains(node)).count(), 24);
+        assert_eq!(sharers.len(), 24);
+        assert!((385..400).contains(&(scenario.searches().count() / 190)));
     }
 
     #[test]
