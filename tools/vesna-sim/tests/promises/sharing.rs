@@ -162,6 +162,92 @@ fn crowd_of_listeners_waits_for_its_one_mirror() {
     });
 }
 
+fn get_verified_bytes(network: &Network, node: NodeId) -> u64 {
+    let status = network.node(node).protocol().unwrap().get_download_status(&get_hash(network));
+    status.map_or(0, |status| status.verified_bytes)
+}
+
+#[test]
+fn crowd_breaks_no_circuit_at_a_holder_that_overestimates_its_uplink() {
+    const CROWD_SIZE: NodeId = 150;
+    check_seeds(2, |rng| {
+        let mut scenario = build_star(rng, 1 + CROWD_SIZE, &[1], 25_000_000);
+        scenario.lines[1].up_kbit = 40_000.0;
+        // Each hit of the repeated searches offers a further route to the same holder.
+        for (index, node) in (2..2 + CROWD_SIZE).enumerate() {
+            let (id, at_s) = (Id::Number(node.into()), 4.0 + index as f64 / 15.0);
+            scenario.actions.push(Action::Fetch(Fetch::new(id, at_s, node, QUERY.into(), FILE)));
+            scenario.actions.extend((2..40).map(|second| {
+                let at_s = second as f64 + index as f64 / f64::from(CROWD_SIZE);
+                create_search(1000 * second + index, at_s, node, QUERY)
+            }));
+        }
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(1).set_max_rate_error(0.2);
+        network.run_for(to_duration(25.0));
+        let sum_bytes = |network: &Network| -> u64 {
+            (2..2 + CROWD_SIZE).map(|node| get_verified_bytes(network, node)).sum()
+        };
+        let earlier_bytes = sum_bytes(&network);
+        network.run_for(to_duration(15.0));
+        let verified_mbit = (sum_bytes(&network) - earlier_bytes) as f64 * 8e-6 / 15.0;
+        let is_break = |event: &HistoryEvent| matches!(event, HistoryEvent::CircuitBroken { .. });
+        let break_count = network.collect_history().into_iter().filter(is_break).count();
+        // Headers leave 86% of the line.
+        assert!(break_count == 0 && verified_mbit > 30.0, "{break_count} breaks, {verified_mbit}");
+    });
+}
+
+/// Returns a holder of 1.5 Mbit/s on node 1, and node 2 as its entry's relay for the nodes from 4 on.
+fn build_listeners_behind_relay(rng: &mut StdRng, relay_kbit: f64, count: NodeId) -> Scenario {
+    let links = [(0, 1), (0, 2), (0, 3)].into_iter().chain((4..4 + count).map(|node| (2, node)));
+    let mut scenario =
+        build_scenario(rng, links.map(|(a, b)| Link { a, b }).collect(), &[1], 90_000_000);
+    scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+    (scenario.lines[1].up_kbit, scenario.lines[2].up_kbit) = (1500.0, relay_kbit);
+    for node in 4..4 + count {
+        let (id, at_s) = (Id::Number(node.into()), 2.0 * f64::from(node));
+        scenario.actions.push(Action::Fetch(Fetch::new(id, at_s, node, QUERY.into(), FILE)));
+    }
+    scenario
+}
+
+#[test]
+fn slow_listeners_leave_the_rest_of_an_idle_holder_to_a_fast_one() {
+    check_seeds(8, |rng| {
+        let scenario = build_listeners_behind_relay(rng, 400.0, 10);
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(50.0));
+        start_fetch(&mut network, 3);
+        network.run_for(to_duration(120.0));
+        // The slow listeners leave about 0.9 Mbit/s, which is 13 MB in that time.
+        let verified_bytes = get_verified_bytes(&network, 3);
+        assert!(verified_bytes > 6_000_000, "{verified_bytes} bytes");
+    });
+}
+
+#[test]
+fn admitted_listeners_keep_their_rate_while_a_crowd_waits_for_the_same_line() {
+    const CROWD_SIZE: NodeId = 30;
+    // The full line is the holder's, or else a relay's, which leaves a third of the holder's idle.
+    // Without trials of surplus downloads, the listeners behind that relay get 70 kbit/s.
+    for (relay_kbit, min_kbit) in [(1e5, 150), (1000.0, 56)] {
+        check_seeds(4, |rng| {
+            let scenario = build_listeners_behind_relay(rng, relay_kbit, CROWD_SIZE);
+            let mut network = start_network(rng, &scenario);
+            let list_bytes = |network: &Network| {
+                Vec::from_iter((4..10).map(|node| get_verified_bytes(network, node)))
+            };
+            network.run_for(to_duration(100.0));
+            let earlier_bytes = list_bytes(&network);
+            network.run_for(to_duration(100.0));
+            let pairs = list_bytes(&network).into_iter().zip(earlier_bytes);
+            let rates_kbit = Vec::from_iter(pairs.map(|(now, earlier)| (now - earlier) / 12_500));
+            assert!(rates_kbit.iter().all(|&kbit| kbit >= min_kbit), "{rates_kbit:?} kbit/s");
+        });
+    }
+}
+
 #[test]
 fn download_with_a_fast_holder_leaves_a_weak_one_to_others() {
     check_seeds(8, |rng| {

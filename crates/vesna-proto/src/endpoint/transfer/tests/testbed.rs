@@ -26,7 +26,7 @@ pub(crate) struct Node {
     pub(super) now: Time,
     /// That of the whole network.
     pub(super) locator_rate: f64,
-    pub(super) resources: Resources<MemoryStorage>,
+    pub(crate) resources: Resources<MemoryStorage>,
 }
 
 impl Node {
