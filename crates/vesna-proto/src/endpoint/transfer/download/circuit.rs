@@ -49,6 +49,7 @@ struct Pending {
 pub(super) enum Reply<'a> {
     Chunk { index: u32, padded_chunk: &'a [u8] },
     Alive,
+    SearchHint,
     Closed(BreakReason),
 }
 
@@ -123,6 +124,7 @@ impl Circuit {
                 Reply::Alive
             }
             Frame::Close(reason) => Reply::Closed(reason.unwrap_or(BreakReason::SourceUnavailable)),
+            Frame::SearchHint => Reply::SearchHint,
             Frame::Status | Frame::Request(_) | Frame::Unknown(_) => Reply::Alive,
         })
     }

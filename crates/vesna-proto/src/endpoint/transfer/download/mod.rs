@@ -205,13 +205,16 @@ impl Download {
         self.poll_at = self.poll_at.min(circuit.controller.get_request_time().max(context.now));
         if matches!(
             reply,
-            Reply::Alive | Reply::Closed(BreakReason::SourceBusy | BreakReason::Congested)
+            Reply::Alive
+                | Reply::SearchHint
+                | Reply::Closed(BreakReason::SourceBusy | BreakReason::Congested)
         ) {
             // Like a hit, the source's own cell shows that it is online.
             self.discovery.reset_answer_timeout(context.now);
         }
         match reply {
             Reply::Alive => {}
+            Reply::SearchHint => self.discovery.expects_holders = true,
             Reply::Closed(reason) => self.break_circuit(context, table, index, reason),
             Reply::Chunk { index: chunk_index, padded_chunk } => {
                 self.handle_chunk(context, table, index, chunk_index, padded_chunk);
