@@ -32,3 +32,38 @@ would stop every lane for the trial.
 
 **Cost.** A useful move comes about 1.5 s later. A trial sends up to 315 kB, and competes with UDP for 3 s. It uses one TCP connection, where a link has twelve, so it can fail on a lossy line
 that would gain. If both ends are throttled, both trials must pass.
+
+## On real processes
+
+Three nodes of a debug build run in network namespaces, on a machine with a load average above 100. One is behind a router that has `tbf` with a buffer of 1 s, or an nftables
+policer with a burst of 1 s, in both directions. It is the holder in two of four runs, and the downloader in the others. The figures are the verified bytes of the first 90 s, with the
+search, in percent of the line. About 86 is the limit without the search. Before is 53be5599, and both versions ran at the same time.
+
+| Line, kbit/s | Before | After | Longest stall, s, before / after |
+| --- | --- | --- | --- |
+| Shaped to 64 | 0, 1, 6, 19 | 69, 74, 74, 74 | 92 / 8 |
+| Shaped to 128 | 51, 55, 59, 66 | 79, 80, 81, 81 | 21 / 4 |
+| Shaped to 256 | 70, 75, 76, 78 | 82, 82, 82, 83 | 4 / 2 |
+| Policed to 64 | 44, 49, 51, 51 | 72, 76, 76, 78 | 32 / 11 |
+| Policed to 128 | 3, 52, 59, 65 | 81, 82, 84, 85 | 41 / 4 |
+| Policed to 256 | 58, 62, 70, 72 | 84, 84, 87, 88 | 13 / 2 |
+| Policed to 512 | 52, 64, 66, 73 | 84, 87, 89, 89 | 6 / 2 |
+
+No link of the later version left UDP or went down. In four earlier runs of it at a policed 64 kbit/s, one had 46% and a stall of 41 s. With only UDP policed to 128 kbit/s, it moved to TCP
+after 8 to 14 s.
+
+Virtual time had missed most of the loss, because its TCP bypasses the emulated lines. With only the changes above, a shaped line of 128 kbit/s still gave 18 to 64%, and a policed one 44 to 82%.
+
+| Cause, from traces | Change | Result |
+| --- | --- | --- |
+| The acceptor, throttled too, never got a `Hello`, so it had no failed trial, and dialed again every 6 to 15 s. | Any verified TCP handshake that ends beside throttled UDP postpones the move. | With the next three: 79 to 82% at a shaped 128 kbit/s, and 53 to 69% at 64 |
+| A trial kept 24 kB in flight, which filled the buffer. | Its window is one round trip of UDP and 100 ms. | |
+| A probe takes 0.9 s of 64 kbit/s. Its queue lowered the estimate, which caused the next probe. | Probes pause for 30 s on a throttled link that has never been faster. | |
+| An epoch lasts up to 1 s there, so an estimate took a minute to recover. | A long epoch counts as several. | |
+| Behind a policer, the first probes measured the line, and the link sent 2 MB in 2 s. The new floor then held the estimate at 24 kbit/s. | A short burst is no result, and loss alone keeps the old floor. | From 31 to 82% to 79 to 86% at a policed 128 kbit/s |
+
+The pause of probes first applied to any estimate below 24 kB/s. ADSL that returned from a fifth of its rate then had 17% of it after 3 s, instead of 76%, so the condition is on the peak.
+The other figures of the example `lines` changed by less than their seeds' range.
+
+**What remains.** If a line falls from 8 Mbit/s to 64 kbit/s during a transfer, the download stalls once for 33 to 44 s, before and after. The link must deliver the whole window that was in flight,
+and the circuit breaks meanwhile. Abandoning those messages needs a reset of their streams, which earlier releases take for a malformed link.

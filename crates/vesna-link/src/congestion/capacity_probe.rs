@@ -18,6 +18,9 @@ const MIN_DURATION: f64 = 0.02;
 const MIN_PACKET_COUNT: u16 = 6;
 const FIRST_PACKET_COUNT: u16 = 12;
 
+/// One second of 300 kbit/s, and a third of the smallest socket buffer.
+const MAX_BURST_PACKET_COUNT: u16 = 32;
+
 /// A probe is at most this many times as long as the last.
 const MAX_GROWTH: u16 = 8;
 
@@ -59,6 +62,14 @@ pub(crate) struct ProbeReport {
     pub(crate) last_stamp: Stamp,
     /// The mean time between arrivals, without the probe's head and tail.
     pub(crate) gap_nanos: u32,
+}
+
+impl ProbeReport {
+    /// Returns whether few packets have arrived, and without a queue, as from a slow policer's bucket.
+    pub(crate) fn is_short_burst(&self) -> bool {
+        let duration = f64::from(self.gap_nanos) * 1e-9 * f64::from(self.packet_count);
+        self.packet_count <= MAX_BURST_PACKET_COUNT && duration < MIN_DURATION / 2.0
+    }
 }
 
 /// A measured rate, in IP bytes per second.

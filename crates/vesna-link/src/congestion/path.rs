@@ -96,6 +96,11 @@ impl Path {
         self.controller.get_capacity().min(uplink.controller.get_capacity())
     }
 
+    /// Like [`Self::get_line_rate`], for the highest rate that has been measured lately.
+    pub(crate) fn get_line_peak(&self, uplink: &Uplink) -> f64 {
+        self.controller.get_peak().min(uplink.controller.get_peak())
+    }
+
     /// Returns the estimates of this link and of the uplink, without either owner's limit.
     pub(crate) fn get_estimates(&self, uplink: &Uplink) -> [f64; 2] {
         [self.controller.get_capacity(), uplink.controller.get_capacity()]

@@ -19,6 +19,10 @@ pub(crate) const EPOCH: Duration = Duration::from_millis(100);
 const MIN_RATE: f64 = 3e3;
 const MAX_RATE: f64 = 5e9;
 
+/// Loss takes an estimate no lower than 64 kbit/s. A policer's delivery rate is far below its own
+/// rate just after a burst has emptied its bucket, and an estimate grows slowly at the floor.
+const MIN_LOSS_RATE: f64 = 8e3;
+
 /// The delay that counts as a queue on a fast path without jitter. With one burst on top, it must
 /// fit a 20 ms buffer.
 const MIN_THRESHOLD: f64 = 0.004;
@@ -307,7 +311,7 @@ impl RateController {
         if let Some(overflow) =
             overflow.filter(|overflow| !is_draining || overflow.loss > MAX_FOREIGN_EXCESS)
         {
-            self.lower_capacity(overflow.delivery_rate);
+            self.lower_capacity(overflow.delivery_rate.max(MIN_LOSS_RATE));
         }
 
         let anchor = *self.anchor.get_or_insert(sample);
@@ -342,7 +346,7 @@ impl RateController {
         let min_rate = if overflow.loss < MAX_FOREIGN_EXCESS { self.peak / 3.0 } else { 0.0 };
         // The delivery rate lags behind a rate that has just grown, and counts no IP headers.
         let rate = overflow.delivery_rate.max(self.capacity * (1.0 - 2.0 * overflow.loss));
-        self.lower_capacity(rate.max(min_rate));
+        self.lower_capacity(rate.max(min_rate).max(MIN_LOSS_RATE));
     }
 
     fn lower_capacity(&mut self, rate: f64) {
@@ -351,7 +355,10 @@ impl RateController {
     }
 
     fn raise_capacity(&mut self) {
-        self.full_epoch_count = (self.full_epoch_count + 1).min(4 * SLOW_EPOCH_COUNT);
+        // Below 240 kbit/s, an epoch lasts as long as the packets between two samples, and counts as several.
+        let epoch_count =
+            (2.0 * FULL_PACKET_LEN / self.capacity / EPOCH.as_secs_f64()).ceil() as i32;
+        self.full_epoch_count = (self.full_epoch_count + epoch_count).min(4 * SLOW_EPOCH_COUNT);
         let growth = MIN_GROWTH * 1.4f64.powi((self.full_epoch_count - SLOW_EPOCH_COUNT).max(0));
         let max_growth = match self.capacity / self.peak {
             ratio if ratio < NEAR_PEAK.start => NEAR_PEAK.start / ratio - 1.0,

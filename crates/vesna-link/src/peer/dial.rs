@@ -180,6 +180,7 @@ impl Peer {
     }
 
     pub(super) fn advance_handshakes(&mut self, now: Instant, context: &mut Context) {
+        let mut has_tcp_failed = false;
         for mut handshake in std::mem::take(&mut self.handshakes) {
             let was_verified = handshake.is_verified;
             match self.advance_handshake(now, &mut handshake, context) {
@@ -195,6 +196,8 @@ impl Peer {
                     if handshake.trial.is_some() {
                         self.schedule.postpone_move_to_tcp(now);
                     }
+                    has_tcp_failed |=
+                        handshake.is_verified && handshake.get_transport() == Transport::Tcp;
                     let group = handshake.session.carrier.as_tcp();
                     // Beside a connection, the end of a handshake may be that of a trial.
                     if reason == OfflineReason::NoReply
@@ -208,6 +211,14 @@ impl Peer {
                     handshake.session.close(now, reason, context);
                 }
             }
+        }
+        // The friend's trial has failed, unless this was one of two dials that have crossed.
+        if has_tcp_failed
+            && self.schedule.is_udp_throttled
+            && self.connection.is_some()
+            && !self.handshakes.iter().any(|handshake| handshake.has_reply)
+        {
+            self.schedule.postpone_move_to_tcp(now);
         }
     }
 
@@ -376,9 +387,7 @@ impl Peer {
     ) -> Result<bool, OfflineReason> {
         let Some(connection) = &self.connection else { return Ok(true) };
         if handshake.trial.is_none() && handshake.get_transport() == Transport::Tcp {
-            let limit = connection.path.get_limit(&context.uplink);
-            handshake.trial = (connection.get_throttled_udp_rate(context))
-                .map(|udp_rate| TcpTrial::new(now, udp_rate, limit, &handshake.session));
+            handshake.trial = TcpTrial::start(now, connection, &handshake.session, context);
         }
         match handshake.trial.as_mut().map(|trial| trial.advance(now, &mut handshake.session)) {
             None | Some(TrialState::Passed) => Ok(true),

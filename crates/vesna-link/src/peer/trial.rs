@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::transport::Context;
+use crate::transport::connection::Connection;
 use crate::transport::quic::session::Session;
 use crate::transport::signal::Signal;
 
@@ -24,7 +26,11 @@ const MIN_LIMITED_GAIN: f64 = 1.25;
 /// Padding leaves at this many times the required rate, so a trial that passes takes half of [`DURATION`].
 const PACING_GAIN: f64 = 2.0;
 
-const PADDING_LEN: usize = 4 << 10;
+/// The padding in flight covers the shortest round trip and this time. On a line that fails the trial,
+/// more would fill the buffer, and TCP would go on retransmitting it for many seconds.
+const WINDOW_SLACK: Duration = Duration::from_millis(100);
+
+const PADDING_LEN: usize = 3 << 10;
 const TICK: Duration = Duration::from_millis(20);
 
 /// The most padding of one iteration. It is half of what TLS buffers for a blocked connection.
@@ -42,23 +48,37 @@ pub(super) struct TcpTrial {
     update_time: Instant,
     pacing_rate: f64,
     required_len: usize,
+    window_len: usize,
     sent_len: usize,
     start_acked_bytes: u64,
 }
 
 impl TcpTrial {
-    /// Starts a trial beside UDP that carries `udp_rate`, on a link that the owners allow `limit`.
-    pub(super) fn new(now: Instant, udp_rate: f64, limit: f64, session: &Session) -> Self {
+    /// Starts a trial on `session`, if `connection` runs on throttled UDP.
+    pub(super) fn start(
+        now: Instant,
+        connection: &Connection,
+        session: &Session,
+        context: &Context,
+    ) -> Option<Self> {
+        let udp_rate = connection.get_throttled_udp_rate(context)?;
+        let limit = connection.path.get_limit(&context.uplink);
         let limited_rate = (LIMIT_SHARE * limit).max(MIN_LIMITED_GAIN * udp_rate);
         let required_rate = (MIN_GAIN * udp_rate).max(MIN_RATE).min(limited_rate);
-        Self {
+        let required_len = (required_rate * DURATION.as_secs_f64()) as usize;
+        let pacing_rate = (PACING_GAIN * required_rate).min(limit);
+        // The round trips of the new handshake include the queue that it has caused.
+        let round_trip = connection.session.quic.connection.as_ref()?.min_rtt();
+        let window_len = (pacing_rate * (round_trip + WINDOW_SLACK).as_secs_f64()) as usize;
+        Some(Self {
             start_time: now,
             update_time: now,
-            pacing_rate: (PACING_GAIN * required_rate).min(limit),
-            required_len: (required_rate * DURATION.as_secs_f64()) as usize,
+            pacing_rate,
+            required_len,
+            window_len: window_len.min(required_len / 3).max(2 * PADDING_LEN),
             sent_len: 0,
             start_acked_bytes: session.quic.get_ack_counters().acked_bytes,
-        }
+        })
     }
 
     pub(super) fn get_timeout(&self) -> Instant {
@@ -75,9 +95,8 @@ impl TcpTrial {
         if now >= self.start_time + DURATION {
             return TrialState::Failed;
         }
-        // What is in flight when a trial fails still fills the line, so it is a third at most.
         let max_len = ((self.pacing_rate * (now - self.start_time).as_secs_f64()) as usize)
-            .min(acked_len as usize + self.required_len / 3)
+            .min(acked_len as usize + self.window_len)
             .min(self.sent_len + MAX_BURST_LEN)
             .min(self.required_len);
         while self.sent_len < max_len && session.carrier.is_bulk_ready() {

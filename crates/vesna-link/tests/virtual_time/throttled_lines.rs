@@ -69,6 +69,22 @@ fn trial_of_tcp_does_not_interrupt_a_policed_link() {
 }
 
 #[test]
+fn throttled_friend_stops_dialing_after_a_failed_trial() {
+    for is_inviter in [true, false] {
+        let (mut network, ends) = start_policed_transfer(16e3, is_inviter, false);
+        network.nodes[1].line = Line { up_mbit: 0.128, buffer_ms: 1000.0, ..CLEAN_LINE };
+        network.get_friend(ends[1]).bulk_count = 2000;
+        run_with_policed_tcp(&mut network, 16e3, 110.0);
+        let connection_count = network.tcp_connections.len();
+        assert!(
+            (1..=3).contains(&connection_count),
+            "{connection_count} dials, is_inviter {is_inviter}"
+        );
+        assert_eq!(network.get_friend(ends[0]).up_count, 1);
+    }
+}
+
+#[test]
 fn link_moves_to_tcp_that_is_three_times_as_fast() {
     for (udp_rate, is_inviter) in [(16e3, true), (16e3, false), (50e3, true), (50e3, false)] {
         let (mut network, ends) = start_policed_transfer(udp_rate, is_inviter, false);
@@ -105,6 +121,22 @@ fn line_of_64_kbit_is_not_overloaded() {
         assert!(sent_bytes as f64 <= 91.0 * 125.0 * kbit, "{sent_bytes} bytes sent in {case:?}");
         let received_len = network.get_friend(ends[1]).received_bulk_len as f64;
         assert!(received_len > 0.75 * 90.0 * 125.0 * kbit, "{received_len} bytes in {case:?}");
+    }
+}
+
+#[test]
+fn new_link_does_not_take_a_policers_burst_for_its_rate() {
+    for seed in 0..4 {
+        let mut network = Network::new(seed, &[Line::FAST_FIBER; 2]);
+        network.policed_rate = Some(16e3);
+        let ends = network.add_friendship(0, 1);
+        network.run_for(1.0);
+        network.get_friend(ends[0]).bulk_count = 1000;
+        network.run_for(10.0);
+        let sent_bytes = network.nodes[0].links.get_stats().sent_bytes;
+        assert!(sent_bytes < 600_000, "{sent_bytes} bytes sent with seed {seed}");
+        let received_len = network.get_friend(ends[1]).received_bulk_len;
+        assert!(received_len >= 100_000, "{received_len} bytes received with seed {seed}");
     }
 }
 

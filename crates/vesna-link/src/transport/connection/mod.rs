@@ -15,7 +15,7 @@ use black_hole::BlackHoleDetector;
 use liveness::Liveness;
 use peak_rate::PeakRate;
 pub(crate) use send::MAX_SEND_QUOTA;
-use throttling::{MAX_THROTTLED_RATE, ThrottleDetector};
+use throttling::{MAX_THROTTLED_RATE, MIN_SHARED_RATE, ThrottleDetector};
 
 use super::Context;
 use super::carrier::Carrier;
@@ -317,13 +317,21 @@ impl Connection {
     ) {
         // A policer passes the head of a probe at the rate of the line, which the link cannot use.
         if self.get_transport() == Transport::Udp
-            && self.path.get_line_rate(&context.uplink) < MAX_THROTTLED_RATE
+            && (self.path.get_line_rate(&context.uplink) < MAX_THROTTLED_RATE
+                || report.is_short_burst())
             && self.path.discard_dropped_probe(report, &mut context.uplink)
         {
             self.next_probe_time = now + POLICED_PROBE_INTERVAL;
             return;
         }
         self.path.handle_probe_report(report, &self.session.delays, &mut context.uplink);
+        // The shortest probe takes a second of 64 kbit/s, and its queue would lower the estimate again.
+        // A line that has been faster is still probed, so that the end of its throttling is noticed.
+        if self.throttling.get_throttled_rate().is_some()
+            && self.path.get_line_peak(&context.uplink) < MIN_SHARED_RATE
+        {
+            self.next_probe_time = now + POLICED_PROBE_INTERVAL;
+        }
         if self.get_transport() == Transport::Tcp
             && !self.path.is_probe_pending()
             && self.repeated_probe_count < TCP_PROBE_REPEAT_COUNT

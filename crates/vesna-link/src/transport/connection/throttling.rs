@@ -17,7 +17,7 @@ const LOSS_DIVISOR: u64 = 5;
 
 /// A friend's downlink that many senders share leaves one link less than [`MAX_THROTTLED_RATE`] for
 /// many seconds, but rarely less than this.
-const MIN_SHARED_RATE: f64 = 24e3;
+pub(super) const MIN_SHARED_RATE: f64 = 24e3;
 
 /// That is 8 s of heavy loss or of a rate below [`MIN_SHARED_RATE`], or 40 s of any other low rate.
 const THROTTLED_SCORE: u8 = 20;
