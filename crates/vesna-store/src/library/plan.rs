@@ -1,5 +1,7 @@
 //! What a command would do, for its preview. It changes nothing.
 
+mod read_ahead;
+
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::ops::ControlFlow;
@@ -10,6 +12,7 @@ use parking_lot::Mutex;
 use vesna_proto::{ContentHash, FileInfo};
 use walkdir::WalkDir;
 
+use self::read_ahead::read_ahead;
 use super::cache::describe_path;
 use super::file_stat::{FileStat, StatKey};
 use super::paths::resolve_path;
@@ -140,33 +143,38 @@ impl Library {
         let mut named_contents = self.list_contents(&plan.request.named_paths);
         let is_requested =
             |path: &Path| plan.request.named_paths.contains(path) || self.is_requested_file(path);
-        let mut tag_reader = TagReader::default();
-        for item in walk_tree(&plan.rules, &plan.root, &is_requested) {
-            let (path, reason, file) = match item {
-                Item::File(path, stat) => {
-                    match self.read_planned_content(plan, &path, stat, &mut tag_reader) {
-                        Some(mut file) => {
-                            let result = self.check_planned_file(
-                                plan,
-                                &path,
-                                &mut file,
-                                &mut excluded_contents,
-                                &mut named_contents,
-                            );
-                            (path, result.err(), Some(file))
-                        }
-                        None => (path, Some(OmissionReason::Unreadable), None),
-                    }
-                }
-                Item::Omitted(path, OmissionReason::Withdrawn) => {
-                    let file = FileStat::read(&path).and_then(|stat| {
-                        self.read_planned_content(plan, &path, stat, &mut tag_reader)
-                    });
-                    (path, Some(OmissionReason::Withdrawn), file)
-                }
-                Item::Omitted(path, reason) => (path, Some(reason), None),
-                Item::Unreadable { path, .. } => (path, Some(OmissionReason::Unreadable), None),
+        let read_item = |item, tag_reader: &mut TagReader| {
+            let file = match &item {
+                Item::File(path, stat) => self.read_planned_content(plan, path, *stat, tag_reader),
+                Item::Omitted(path, OmissionReason::Withdrawn) => FileStat::read(path)
+                    .and_then(|stat| self.read_planned_content(plan, path, stat, tag_reader)),
+                Item::Omitted(..) | Item::Unreadable { .. } => None,
             };
+            (item, file)
+        };
+        for (item, mut file) in
+            read_ahead(walk_tree(&plan.rules, &plan.root, &is_requested), read_item)
+        {
+            let (path, reason) = match (item, &mut file) {
+                (Item::File(path, _), Some(file)) => {
+                    let result = self.check_planned_file(
+                        plan,
+                        &path,
+                        file,
+                        &mut excluded_contents,
+                        &mut named_contents,
+                    );
+                    (path, result.err())
+                }
+                (Item::Omitted(path, reason), _) => (path, Some(reason)),
+                (Item::File(path, _), None) | (Item::Unreadable { path, .. }, _) => {
+                    (path, Some(OmissionReason::Unreadable))
+                }
+            };
+            // A file that was only read ahead has not been shown, so confirming must not accept it.
+            if let Some(file) = &file {
+                plan.shown_files.states.lock().insert(path.clone(), file.stat.state());
+            }
             let table = self.table.read();
             let is_offered = table
                 .find_by_path(path.as_os_str())
@@ -209,7 +217,6 @@ impl Library {
         let depth = plan.rules.get_directory_depth(path);
         let mut info = describe_path(path, depth, ContentHash([0; 32]), stat.size);
         info.tags = tags.map(|tags| *tags).unwrap_or_default();
-        plan.shown_files.states.lock().insert(path.to_owned(), stat.state());
         Some(PlannedContent { info, disclosures, stat })
     }
 
