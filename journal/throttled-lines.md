@@ -37,7 +37,7 @@ that would gain. If both ends are throttled, both trials must pass.
 
 Three nodes of a debug build run in network namespaces, on a machine with a load average above 100. One is behind a router that has `tbf` with a buffer of 1 s, or an nftables
 policer with a burst of 1 s, in both directions. It is the holder in two of four runs, and the downloader in the others. The figures are the verified bytes of the first 90 s, with the
-search, in percent of the line. About 86 is the limit without the search. Before is 53be5599, and both versions ran at the same time.
+search, in percent of the line. Before is 53be5599, and both versions ran at the same time.
 
 | Line, kbit/s | Before | After | Longest stall, s, before / after |
 | --- | --- | --- | --- |
@@ -49,7 +49,7 @@ search, in percent of the line. About 86 is the limit without the search. Before
 | Policed to 256 | 58, 62, 70, 72 | 84, 84, 87, 88 | 13 / 2 |
 | Policed to 512 | 52, 64, 66, 73 | 84, 87, 89, 89 | 6 / 2 |
 
-No link of the later version left UDP or went down. In four earlier runs of it at a policed 64 kbit/s, one had 46% and a stall of 41 s. With only UDP policed to 128 kbit/s, it moved to TCP
+No link of the later version left UDP or went down. Sixteen more runs of the final code at 64 and 128 kbit/s had 62 to 81% and 78 to 85%. In four earlier runs of it at a policed 64 kbit/s, one had 46% and a stall of 41 s. With only UDP policed to 128 kbit/s, it moved to TCP
 after 8 to 14 s.
 
 Virtual time had missed most of the loss, because its TCP bypasses the emulated lines. With only the changes above, a shaped line of 128 kbit/s still gave 18 to 64%, and a policed one 44 to 82%.
