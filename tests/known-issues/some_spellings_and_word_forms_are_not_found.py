@@ -1,6 +1,6 @@
-"""`Sacharow` does not find `Sakharov`, and `студентов` does not find `студент`.
+"""`студентов` does not find `студент`.
 
-CONTROL=1 searches for `Сахаров` and `студента`.
+CONTROL=1 searches for `студента`.
 """
 
 import sys
@@ -15,7 +15,7 @@ assert holder.add_share(accepts_flagged=True)["is_done"]
 assert wait_until(lambda: len(listener.search("mp3")[0]) == 2, 60), (
     "the searches do not find both files"
 )
-queries = ("Сахаров", "студента") if IS_CONTROL else ("Sacharow", "студентов")
+queries = ("студента",) if IS_CONTROL else ("студентов",)
 result_counts = {query: len(listener.search(query)[0]) for query in queries}
 log(result_counts)
 sys.exit(0 if all(result_counts.values()) else 3)

@@ -181,6 +181,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the newest episodes are absent")]
+    fn known_issue_full_prefetch_gets_one_new_episode_a_day() {
+        let mut programme = Programme::new(2);
+        for hour in 0..5 * 24 {
+            if hour % 6 == 0 {
+                programme.publish_file(hour / 6, "mp3", 100);
+            }
+            programme.run_step(u64::from(hour) * HOUR_S);
+        }
+        let saved = programme.list_saved_numbers();
+        assert!(saved.ends_with(&[18, 19]), "known issue: the newest episodes are absent");
+    }
+
+    #[test]
     fn key_that_replaces_every_episode_each_hour_stays_within_the_limits() {
         for (size, max_count) in [(100, 6), (900_000_000, 2), (u64::MAX, 0)] {
             let (mut programme, mut peak_count) = (Programme::new(3), 0);

@@ -455,6 +455,8 @@ fn national_romanizations_match_in_both_directions() {
         assert_matches(true, &Vec::from_iter(cases));
     }
     assert_matches(true, &[("Sacharow", "Sakharov"), ("Čechov", "Чехов")]);
+    assert_matches(true, &[("Sakharov", "Sacharow, Sacharov"), ("Akhmatova", "Achmatowa")]);
+    assert_matches(false, &[("Khanna", "Channa")]);
     assert_matches(
         false,
         &[

@@ -78,7 +78,8 @@ impl Word {
     /// Returns the keys of the word in a file: those of all queries that may find it.
     pub(super) fn list_keys(&self) -> Vec<String> {
         if !self.is_cyrillic() {
-            return iter::once(self.derive_key()).chain(self.iter_reading_keys(|_| true)).collect();
+            let keys = iter::once(self.derive_key()).chain(self.derive_ch_key());
+            return keys.chain(self.iter_reading_keys(|_| true)).collect();
         }
         let mut keys = Vec::from_iter(self.derive_dative_key());
         let stems = self.strip_plural().into_iter().chain(strip_dative(&self.text));
@@ -114,7 +115,9 @@ impl Word {
                 let is_romanized = ["kh", "zh"].iter().any(|digraph| self.text.contains(digraph));
                 let mut keys =
                     other.iter_reading_keys(|spelling| is_romanized || spelling.has_marks());
-                self.count_letters() >= MIN_LOOSE_LETTER_COUNT && keys.any(|other| other == key)
+                self.count_letters() >= MIN_LOOSE_LETTER_COUNT
+                    && (other.derive_ch_key().is_some_and(|other| other == key)
+                        || keys.any(|other| other == key))
             }
         };
         is_similar.then_some(Rank::Similar)
@@ -160,6 +163,12 @@ impl Word {
                     || (self.is_ukrainian && !self.text.ends_with(is_vowel))));
         let stem = self.text.trim_end_matches(['о', 'ь', 'й']);
         is_name.then(|| derive_key(&format!("{stem}ові"), Romanization::STANDARD))
+    }
+
+    /// Returns the key of this Latin word with the `ch` that German and Polish have for its `kh`.
+    fn derive_ch_key(&self) -> Option<String> {
+        (self.text.contains("kh") && self.count_letters() >= MIN_LOOSE_LETTER_COUNT)
+            .then(|| derive_key(&self.text.replace("kh", "ch"), Romanization::STANDARD))
     }
 
     /// Returns the keys of this Latin word's readings in the romanizations that are `is_allowed`.
