@@ -99,6 +99,11 @@ impl FileStat {
         self.changed_ns > self.modified_ns.max(child.changed_ns)
     }
 
+    /// Returns whether this directory's last change is known to have left its entries alone.
+    pub(crate) fn was_renamed_last(&self) -> bool {
+        self.changed_ns > self.modified_ns
+    }
+
     pub(crate) fn has_stored_tree(&self) -> bool {
         self.size > MAX_SIZE_WITHOUT_TREE
     }

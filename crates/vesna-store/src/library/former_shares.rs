@@ -64,7 +64,8 @@ impl Library {
             .try_for_each(|root| self.restrict_root(root, root_withdrawal, &former_roots))
     }
 
-    /// A former share stands for the share of `root`, and for each directory with its name.
+    /// A former share stands for each share, for a `root` that is in none, and for each directory
+    /// with its name.
     fn restrict_root(
         &self,
         root: &Path,
@@ -72,14 +73,15 @@ impl Library {
         former_roots: &[(PathBuf, ())],
     ) -> Result<(), Error> {
         let rules = self.get_rules();
-        let share = rules.iter_enclosing_shares(root).next();
+        let share = rules.iter_enclosing_shares(root).last();
         if share.is_none() && !root.is_dir() {
             return Ok(());
         }
         let share_root = share.map_or(root, |share| &share.path);
+        let is_in_share = |path: &Path| rules.iter_enclosing_shares(path).next().is_some();
         let is_undecided = |path: &Path| {
             let mut has_entry = false;
-            if share.is_some() {
+            if is_in_share(path) {
                 self.visit_entries(Some(path), |_| has_entry = true);
                 has_entry |= (rules.publications.iter())
                     .any(|own| !own.is_restored && own.path.starts_with(path));
@@ -87,13 +89,15 @@ impl Library {
             !has_entry && rules.get_share(path).is_none()
         };
         // A share that has kept its path is not another one that has moved.
-        let may_have_moved = former_roots.iter().all(|(former_root, ())| former_root != share_root);
+        let may_have_moved = |path: &Path| {
+            (path == share_root || rules.get_share(path).is_some())
+                && former_roots.iter().all(|(former_root, ())| former_root != path)
+        };
         let (mut withdrawn_paths, mut unnamed_paths) =
             (BTreeSet::new(), BTreeSet::<PathBuf>::new());
         let ancestors = root.ancestors().skip(1).take_while(|path| path.starts_with(share_root));
         let outer_paths = Vec::from_iter(ancestors.map(|path| (path.to_owned(), true)));
         let inner_paths = (WalkDir::new(root).into_iter())
-            .filter_entry(|it| it.depth() == 0 || rules.get_share(it.path()).is_none())
             .flatten()
             .map(|entry| (entry.path().to_owned(), entry.file_type().is_dir()));
         for (path, is_directory) in outer_paths.into_iter().rev().chain(inner_paths) {
@@ -101,8 +105,7 @@ impl Library {
             for (former_root, ()) in former_roots {
                 let is_anchor = |anchor: &&Path| {
                     anchor != former_root
-                        && ((*anchor == share_root && may_have_moved)
-                            || anchor.file_name() == former_root.file_name())
+                        && (may_have_moved(anchor) || anchor.file_name() == former_root.file_name())
                 };
                 for anchor in path.ancestors().filter(is_anchor) {
                     let relative_path = path.strip_prefix(anchor).unwrap_or(path);
@@ -119,7 +122,7 @@ impl Library {
                         && !rules.inherits_directory_names(&former_path)
                         && !path.ancestors().any(|outer| unnamed_paths.contains(outer))
                         // The directory above may have been given its names back.
-                        && (share.is_none() || former_path.parent().is_some_and(|outer| rules.inherits_directory_names(outer)))
+                        && (!is_in_share(path) || former_path.parent().is_some_and(|outer| rules.inherits_directory_names(outer)))
                         && is_undecided(path)
                     {
                         unnamed_paths.insert(path.to_owned());

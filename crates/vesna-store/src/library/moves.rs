@@ -4,7 +4,7 @@
 //! it is pinned. So the withdrawal of a directory also covers its former paths. A move is inferred
 //! from the directory's identifier, or from the files that have kept their contents and names, and only ever makes the node offer less.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::num::NonZeroU32;
@@ -29,6 +29,20 @@ pub(super) fn read_directory_id(path: &Path) -> Option<NonZeroU32> {
     FileStat::read_exact_id(path).and_then(|id| NonZeroU32::new((id ^ (id >> 32)) as u32))
 }
 
+/// Returns whether the directory at `path` looks as if it was created in its present parent: it is
+/// no older than that, and its last change was not its own move.
+fn is_in_original_parent(path: &Path) -> bool {
+    let read_metadata = |path: &Path| path.symlink_metadata().ok();
+    let metadata = read_metadata(path).zip(path.parent().and_then(read_metadata));
+    metadata.is_some_and(|(own, parent)| {
+        let stat = FileStat::new(&own);
+        let times = own.created().ok().zip(parent.created().ok());
+        stat.get_exact_id().is_some()
+            && !stat.was_renamed_last()
+            && times.is_some_and(|(own, parent)| parent <= own)
+    })
+}
+
 /// Returns `path` with `new_prefix` in place of `old_prefix`, if it has that.
 fn replace_prefix(path: &Path, old_prefix: &Path, new_prefix: &Path) -> Option<PathBuf> {
     Some(new_prefix.iter().chain(path.strip_prefix(old_prefix).ok()?).collect())
@@ -50,6 +64,7 @@ fn find_renamed_directory<'a>(
     let read_stat = |path: &Path| path.symlink_metadata().ok().as_ref().map(FileStat::new);
     let has_same_parent = |child: FileStat, parent: FileStat, path: &Path| {
         old_stat.is_some_and(|stat| stat.has_changed_since(&child))
+            || (path != new_path && is_in_original_parent(path))
             || match old_id.filter(|_| path == new_path) {
                 Some(id) => path.parent().and_then(read_directory_id) == Some(id),
                 None => {
@@ -107,13 +122,28 @@ impl Library {
             return Vec::new();
         }
         let entries = WalkDir::new(root).into_iter().filter_entry(|it| it.file_type().is_dir());
-        let ids = entries.flatten().filter_map(|entry| read_directory_id(entry.path()));
-        let paths = ids.filter_map(|id| paths_by_id.remove(&id)).flatten();
-        let select_absent_path = |path: Arc<OsStr>| {
-            let path = Some(Path::new(&path)).filter(|path| !path.starts_with(root))?;
-            path.parent().into_iter().chain([path]).find(|path| is_absent(path)).map(Path::to_owned)
-        };
-        paths.filter_map(select_absent_path).collect()
+        let mut former_paths = BTreeSet::new();
+        for entry in entries.flatten() {
+            let paths = read_directory_id(entry.path()).and_then(|id| paths_by_id.remove(&id));
+            for path in paths.iter().flatten().map(Path::new).filter(|it| !it.starts_with(root)) {
+                let Some(mut old) = path.parent().filter(|parent| is_absent(parent)) else {
+                    former_paths.extend(is_absent(path).then(|| path.to_owned()));
+                    continue;
+                };
+                // A directory without files of its own has no identifier in any entry.
+                let mut new = entry.path();
+                while new != root
+                    && old.file_name() == new.file_name()
+                    && let Some(parents) = old.parent().zip(new.parent())
+                    && is_absent(parents.0)
+                    && is_in_original_parent(new)
+                {
+                    (old, new) = parents;
+                }
+                former_paths.insert(old.to_owned());
+            }
+        }
+        former_paths.into_iter().collect()
     }
 
     /// Drops each of [`Self::vanished_stats`] whose path has no entry.

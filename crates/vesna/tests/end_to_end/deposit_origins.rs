@@ -200,6 +200,32 @@ fn removal_of_a_renamed_directory_withholds_its_pinned_file_after_changes_and_a_
 }
 
 #[test]
+fn removal_of_a_renamed_directory_withholds_the_pinned_file_of_a_deleted_subdirectory() {
+    for is_accepted in [false, true] {
+        let [mut publisher, custodian] = start_line();
+        let hash = publisher.share_file("ivanov/2019/Эфир 1.mp3", b"deleted");
+        publisher.share_file("ivanov/2020/Эфир 2.mp3", b"present");
+        start_deposit(&publisher, &custodian);
+        wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+        publisher.expect_success(&["deposit", "pin", &hash]);
+        let [old_path, new_path] =
+            ["ivanov", "private"].map(|name| publisher.resolve_path("radio").join(name));
+        fs::remove_dir_all(old_path.join("2019")).unwrap();
+        fs::rename(old_path, &new_path).unwrap();
+        fs::create_dir(new_path.join("2021")).unwrap();
+        wait_until(|| get_description(&publisher, "present")[0] == "withheld");
+        publisher.stop_process();
+        publisher.run(&[]);
+        if is_accepted {
+            publisher.expect_success(&["share", "accept"]);
+        }
+        publisher.expect_success(&["share", "remove", "radio/private"]);
+        wait_until_complete(&publisher);
+        assert_eq!(get_description(&publisher, "deleted")[0], "withheld", "{is_accepted}");
+    }
+}
+
+#[test]
 fn pinned_file_that_only_a_former_custodian_has_is_not_lost_and_returns_with_it() {
     let [current, publisher, former] = &start_line();
     let hash = publisher.share_file("Эфир 1.mp3", b"pinned");

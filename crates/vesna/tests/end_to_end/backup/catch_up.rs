@@ -172,3 +172,24 @@ fn every_acceptance_keeps_the_restrictions_of_a_directory_that_is_copied_in_late
         assert!(files.iter().all(|file| !file["directory"].to_string().contains("Ivanov")));
     }
 }
+
+#[test]
+fn acceptance_keeps_a_withdrawn_directory_below_an_inner_share_with_another_path() {
+    let mut publisher = TestNode::start();
+    publisher.write_file("radio/news/drafts/early.mp3", b"early");
+    publisher.expect_success(&["share", "add", "radio", "--exclude", "radio/news/drafts"]);
+    let mut copy = export_to_new_home(&publisher);
+    move_to_copy(&mut publisher, &mut copy);
+    for (root, accepted_path) in [("radio", "radio"), ("archive", "archive/news")] {
+        copy.write_file(&format!("{root}/news/public.mp3"), root.as_bytes());
+        copy.expect_success(&["share", "add", root]);
+        copy.expect_success(&["share", "add", &format!("{root}/news"), "--all-files"]);
+        copy.write_file(
+            &format!("{root}/news/drafts/secret.mp3"),
+            accepted_path.repeat(2).as_bytes(),
+        );
+        copy.expect_success(&["share", "accept", accepted_path]);
+        let files = copy.query_json(&["share", "files"]);
+        assert!(files.iter().all(|file| file["name"] == "public.mp3"), "{root}: {files:?}");
+    }
+}
