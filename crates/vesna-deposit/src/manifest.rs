@@ -306,6 +306,15 @@ impl ManifestEntry {
             && self.visibility == Visibility::Missing
     }
 
+    /// Returns whether a shard may list this entry before it is served, if a served shard lists it
+    /// already. It is a recording that the user has neither taken back nor given a time.
+    pub(crate) fn may_stay_listed(&self, is_released: bool) -> bool {
+        !self.is_list()
+            && !self.is_withdrawn
+            && self.visibility != Visibility::Excluded
+            && (is_released || self.release_unix_s.is_none())
+    }
+
     /// Returns whether this is the collection `other` under another key, and so names nothing new.
     /// The title tag of an edition has the words that are hashed from its stable link.
     pub(crate) fn is_signed_again_from(&self, other: &Self) -> bool {

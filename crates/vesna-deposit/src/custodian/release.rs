@@ -209,7 +209,13 @@ impl Inventory {
                 && self.iter_waiting_keys(ManifestEntry::is_redirect).next().is_some());
         list.members.iter().all(|key| match self.slots.get(key) {
             Some(slot) if slot.held.row.is_exempt_member(list.kind) => true,
-            Some(slot) if list.kind == FileKind::Shard && self.is_missing_and_listed(slot) => true,
+            Some(slot)
+                if list.kind == FileKind::Shard
+                    && !batch.contains(key)
+                    && self.is_already_listed(slot) =>
+            {
+                true
+            }
             Some(slot) if may_name_missing_files && slot.held.is_released => true,
             Some(slot) => {
                 slot.get_available_entry().is_some()
@@ -220,13 +226,13 @@ impl Inventory {
         })
     }
 
-    /// Returns whether `slot` is a released recording that has gone missing, and that a served shard
-    /// lists. Another shard that lists it then shows nothing new.
-    fn is_missing_and_listed(&self, slot: &Slot) -> bool {
+    /// Returns whether `slot` is a waiting or missing recording that a served shard lists. Another
+    /// shard that lists it then shows nothing new.
+    fn is_already_listed(&self, slot: &Slot) -> bool {
         let mut shards =
             self.served_shards.iter().filter_map(|key| self.slots[key].held.row.entry());
-        slot.held.is_released
-            && slot.held.row.entry().is_some_and(ManifestEntry::is_missing_recording)
+        !(slot.held.is_released && slot.get_available_entry().is_some())
+            && slot.held.row.entry().is_some_and(|it| it.may_stay_listed(slot.held.is_released))
             && shards.any(|shard| shard.members.binary_search(&slot.held.key()).is_ok())
     }
 

@@ -233,15 +233,15 @@ impl Replica {
                 .any(|key| self.slots.get(key).map_or(list.kind != FileKind::Shard, is_blocking))
     }
 
-    /// Returns whether `member` is a released recording that has gone missing, and that a served
-    /// shard lists. No other shard waits for it.
+    /// Returns whether `member` is a missing recording that a served shard lists. No other shard
+    /// waits for it.
     fn is_missing_and_listed(&self, member: &Slot) -> bool {
         let catalogs = self.iter_catalogs().filter(|(slot, _)| slot.record.was_released);
         let shards = catalogs.flat_map(|(_, catalog)| &catalog.members);
         let mut shards = shards.filter_map(|key| self.slots.get(key)?.entry());
-        member.record.was_released
-            && member.entry().is_some_and(ManifestEntry::is_missing_recording)
-            && shards.any(|shard| shard.members.binary_search(&member.record.key()).is_ok())
+        member.entry().is_some_and(|it| {
+            it.is_missing_recording() && it.may_stay_listed(member.record.was_released)
+        }) && shards.any(|shard| shard.members.binary_search(&member.record.key()).is_ok())
     }
 
     /// Returns whether `list` is a served collection under the new key of a waiting redirect.

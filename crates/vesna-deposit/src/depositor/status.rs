@@ -1,6 +1,6 @@
 //! What a depositor's user sees of the deposit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
@@ -114,10 +114,36 @@ impl Depositor {
         self.iter_embargoed_entries(unix_s).map(|entry| entry.file.hash).collect()
     }
 
-    /// Returns the unreleased recordings that the next release lacks, since they are missing or
-    /// beyond its count, and the unreleased collections that name one.
-    pub fn list_delayed_hashes(&self) -> Vec<ContentHash> {
-        let Some(Deposit { replica, .. }) = self.find_current() else { return Vec::new() };
+    /// Returns the files that a removal from the catalog with the file name `catalog_name` should not
+    /// wait for: those with a time after `unix_s`, the unreleased recordings that are missing or
+    /// beyond the count of the next release, and the unreleased collections that name one of those.
+    ///
+    /// It has none that the released edition lists. Without such an edition, any may be listed in
+    /// public, so it has only those with a time.
+    pub fn list_postponed_hashes(&self, catalog_name: &str, unix_s: u64) -> Vec<ContentHash> {
+        let mut hashes = self.list_embargoed_hashes(unix_s);
+        let Some(Deposit { replica, .. }) = self.find_current() else { return hashes };
+        let released = Vec::from_iter(replica.iter_catalogs().filter(|(slot, catalog)| {
+            slot.record.was_released && catalog.file.name == catalog_name
+        }));
+        let shard_keys = released.iter().flat_map(|(_, catalog)| &catalog.members);
+        let shards: Option<Vec<_>> =
+            shard_keys.map(|key| replica.slots.get(key)?.entry()).collect();
+        // An adopted catalog has no known members.
+        let Some(shards) = shards.filter(|shards| !shards.is_empty()) else { return hashes };
+        hashes.extend(self.list_delayed_hashes(replica));
+        let mut hashes_by_key = BTreeMap::from_iter(
+            hashes.into_iter().map(|it| (replica.keys.compute_row_key(&it), it)),
+        );
+        shards
+            .iter()
+            .flat_map(|shard| &shard.members)
+            .for_each(|key| _ = hashes_by_key.remove(key));
+        hashes_by_key.into_values().collect()
+    }
+
+    /// Returns the files without a time that the next release of `replica` lacks.
+    fn list_delayed_hashes(&self, replica: &Replica) -> Vec<ContentHash> {
         let (mut queue, mut delayed) = (Vec::new(), Vec::new());
         for (slot, entry) in replica.iter_entries() {
             if slot.record.was_released || entry.is_list() {

@@ -152,8 +152,8 @@ impl DepositWorker {
         self.deposits.depositor.list_embargoed_hashes(crate::context::get_unix_time())
     }
 
-    pub(crate) fn list_delayed_hashes(&self) -> Vec<ContentHash> {
-        self.deposits.depositor.list_delayed_hashes()
+    pub(crate) fn list_postponed_hashes(&self, catalog_name: &str) -> Vec<ContentHash> {
+        self.deposits.depositor.list_postponed_hashes(catalog_name, crate::context::get_unix_time())
     }
 
     pub(crate) fn remove_waiting_catalogs(&mut self, title: &str) -> Result<(), Error> {

@@ -88,13 +88,11 @@ impl Handle {
                 handle.fetch_collections(&catalogs, &title, &unread)?;
             }
             // The edition waits for each file that it lists, and a withdrawal may be urgent.
-            if !change.removed.is_empty() || !change.announcements.is_empty() {
-                change.embargoed = handle.list_embargoed_hashes().wait()?;
-            }
             if !change.removed.is_empty() {
-                change.embargoed.extend(handle.list_delayed_hashes().wait()?);
-                change.embargoed.sort_unstable();
-                change.embargoed.dedup();
+                let name = catalogs.find_edition(Some(&title))?.announcement.to_file_info().name;
+                change.embargoed = handle.list_postponed_hashes(name).wait()?;
+            } else if !change.announcements.is_empty() {
+                change.embargoed = handle.list_embargoed_hashes().wait()?;
             }
             let has_renames = !change.renamed.is_empty();
             let update = catalogs.update_catalog(Some(&title), change)?;

@@ -178,9 +178,10 @@ impl Handle {
         self.call_deposits(|worker, _| Ok(worker.list_embargoed_hashes()))
     }
 
-    /// Returns the other deposited files that the next release lacks.
-    pub(super) fn list_delayed_hashes(&self) -> Reply<Vec<ContentHash>> {
-        self.call_deposits(|worker, _| Ok(worker.list_delayed_hashes()))
+    /// Returns the deposited files that a removal from the catalog with the file name
+    /// `catalog_name` leaves out.
+    pub(super) fn list_postponed_hashes(&self, catalog_name: String) -> Reply<Vec<ContentHash>> {
+        self.call_deposits(move |worker, _| Ok(worker.list_postponed_hashes(&catalog_name)))
     }
 
     fn change_deposits(

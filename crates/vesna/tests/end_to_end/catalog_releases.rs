@@ -225,6 +225,30 @@ fn removal_from_a_catalog_waits_for_no_missing_file() {
 }
 
 #[test]
+fn removal_from_a_catalog_keeps_and_does_not_wait_for_own_copies_of_its_released_entries() {
+    let [publisher, custodian, listener] = &start_line();
+    let [catalog_link, _, hash] = release_catalog(publisher, custodian);
+    let lines = (0..22).map(|number| {
+        let (hash, name) = (blake3::hash(&[number]).to_string(), format!("{number}.mp3"));
+        serde_json::json!({ "hash": hash, "name": name, "size": 1 }).to_string()
+    });
+    publisher.write_file("files.jsonl", Vec::from_iter(lines).join("\n").as_bytes());
+    publisher.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    release_files(publisher, 0);
+    (0..22).for_each(|number| publisher.write_file(&format!("radio/{number}.mp3"), &[number]));
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 22);
+    std::fs::remove_file(publisher.resolve_path("radio/0.mp3")).unwrap();
+    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+
+    let update = publisher.query_json(&["catalog", "remove", &hash]).remove(0);
+    assert_eq!(update["postponed_count"], 0, "{update}");
+    release_files(publisher, 0);
+    let names = list_names(listener, &[&catalog_link]);
+    assert!(names.len() == 23 && !names.contains(&"witness.mp3".to_owned()), "{names:?}");
+}
+
+#[test]
 fn removal_from_a_catalog_leaves_out_the_files_beyond_the_next_release() {
     let [publisher, custodian] = &start_line();
     let [.., hash] = release_catalog(publisher, custodian);
