@@ -20,4 +20,6 @@
 
 **Cost.** The maintainer adds the files that were left out again, and the command says so. The second row needs a custodian that runs a later release than 0.3.0. An entry that is undecided in the review still holds back the edition.
 
+**Open.** A listed recording whose own copy has a time still holds the edition back, since a rename could otherwise publish that copy's name early: `known_issue_removal_from_a_catalog_waits_for_the_time_of_a_listed_recording`.
+
 **Tests.** `catalog_releases::removal_from_a_catalog_waits_for_no_missing_file`, `removal_from_a_catalog_keeps_and_does_not_wait_for_own_copies_of_its_released_entries`, `removal_from_a_catalog_leaves_out_the_files_beyond_the_next_release` and `kept_withdrawn_file_does_not_hold_back_its_catalog`.

@@ -286,3 +286,26 @@ fn kept_withdrawn_file_does_not_hold_back_its_catalog() {
         assert_eq!(crate::deposit_withdrawals::count_stored_files(custodian), 6);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the released catalog")]
+fn known_issue_removal_from_a_catalog_waits_for_the_time_of_a_listed_recording() {
+    let [publisher, custodian, listener] = &start_line();
+    let [catalog_link, _, hash] = release_catalog(publisher, custodian);
+    let listed_hash = blake3::hash(b"rerun").to_string();
+    let line = serde_json::json!({ "hash": listed_hash, "name": "2.mp3", "size": 5 });
+    publisher.write_file("files.jsonl", line.to_string().as_bytes());
+    publisher.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    release_files(publisher, 0);
+    publisher.write_file(EPISODE_PATH, b"rerun");
+    publisher.expect_success(&["publish", EPISODE_PATH, "--at", "in 48h"]);
+    wait_until_complete(publisher);
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until_complete(publisher);
+    let names = list_names(listener, &[&catalog_link]);
+    assert!(names.contains(&"News".to_owned()));
+    let is_listed = names.contains(&"witness.mp3".to_owned());
+    assert!(!is_listed, "known issue: the released catalog still has the name");
+}
