@@ -55,6 +55,8 @@ pub struct DepositSummary {
 /// The deposits that a node stores for its friends.
 pub struct Custodian {
     inventories: BTreeMap<DepositId, Inventory>,
+    /// The quota of each account that [needs consent](Account::needs_consent), in bytes.
+    unconfirmed_quotas: BTreeMap<DepositId, u64>,
     mirror_quota_bytes: u64,
     is_metered: bool,
     connections: BTreeMap<LinkId, Connection>,
@@ -83,9 +85,13 @@ struct Connection {
 impl Custodian {
     /// Continues from the stored state, without a mirror. The first timeout opens the copies.
     pub fn new(accounts: Vec<(DepositId, Account)>, rows: Vec<(DepositId, HeldRow)>) -> Self {
-        let mut inventories = BTreeMap::new();
-        for (id, account) in accounts.into_iter().filter(|(_, account)| !account.needs_consent()) {
-            inventories.insert(id, Inventory::new(id, account));
+        let (mut inventories, mut unconfirmed_quotas) = (BTreeMap::new(), BTreeMap::new());
+        for (id, account) in accounts {
+            if account.needs_consent {
+                unconfirmed_quotas.insert(id, account.quota_bytes);
+            } else {
+                inventories.insert(id, Inventory::new(id, account));
+            }
         }
         for (id, row) in rows {
             if let Some(inventory) = inventories.get_mut(&id) {
@@ -94,6 +100,7 @@ impl Custodian {
         }
         Self {
             inventories,
+            unconfirmed_quotas,
             mirror_quota_bytes: 0,
             is_metered: false,
             connections: BTreeMap::new(),
@@ -165,6 +172,7 @@ impl Custodian {
         } else {
             let account = Account::new(quota_bytes);
             storage.save_account(id, &account, &[])?;
+            self.unconfirmed_quotas.remove(&id);
             let inventory = self.inventories.entry(id).or_insert(Inventory::new(id, account));
             inventory.refresh_copies(storage);
         }
@@ -280,6 +288,13 @@ impl Custodian {
         if now < self.check_at {
             return;
         }
+        // The copies of a restored deposit may return later, as when their disk is mounted.
+        for (id, quota_bytes) in self.unconfirmed_quotas.clone() {
+            if !self.declined_ids.contains(&id) && storage.has_copy_files(id) {
+                // After a failure, the next check tries again.
+                self.accept_deposit(storage, id, quota_bytes).ok();
+            }
+        }
         self.check_at = now + CHECK_INTERVAL;
         // After a suspension, `connections` has links that are dead. A slow disk delays every check,
         // so only the first of consecutive late checks counts.
@@ -314,7 +329,8 @@ impl Custodian {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Time> {
-        (!self.inventories.is_empty()).then_some(self.check_at)
+        (!self.inventories.is_empty() || !self.unconfirmed_quotas.is_empty())
+            .then_some(self.check_at)
     }
 
     fn run_request(

@@ -27,6 +27,11 @@ pub struct IncomingFile {
 
 /// A custodian's state and copies. Each deposit has its own copies, also of a file that another has.
 pub trait CustodianStorage {
+    /// Returns whether the directory of the deposit `id`, which is not open, has the file of any copy.
+    fn has_copy_files(&self, _id: DepositId) -> bool {
+        false
+    }
+
     /// Stores `account` and `rows` in one durable transaction. `None` deletes a row.
     fn save_account(
         &mut self,

@@ -101,6 +101,10 @@ impl DepositStore {
 }
 
 impl CustodianStorage for DepositStore {
+    fn has_copy_files(&self, id: DepositId) -> bool {
+        CopyStore::has_copy_files(&get_deposit_path(&self.directory, id)).unwrap_or(false)
+    }
+
     fn save_account(
         &mut self,
         id: DepositId,

@@ -249,6 +249,27 @@ fn pinned_file_that_only_a_former_custodian_has_is_not_lost_and_returns_with_it(
 }
 
 #[test]
+fn restored_custodian_resumes_a_deposit_whose_copies_return_after_its_start() {
+    let [publisher, mut custodian, listener] = start_line();
+    publisher.share_file("Эфир.mp3", b"stored");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    let mut copy = export_to_new_home(&custodian);
+    custodian.stop_process();
+    import_and_run(&mut copy);
+    for name in ["previous", "next"] {
+        copy.expect_success(&["friend", "restore", "--direct", name]);
+    }
+    wait_for_deposit(&publisher, "deleted", [1, 0, 0, 0]);
+    for entry in fs::read_dir(custodian.resolve_path("data/deposits")).unwrap().flatten() {
+        fs::rename(entry.path(), copy.resolve_path("data/deposits").join(entry.file_name()))
+            .unwrap();
+    }
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    assert_eq!(search_names(&listener), ["Эфир.mp3"]);
+}
+
+#[test]
 fn restored_custodian_resumes_no_deposit_without_its_copies_until_it_is_accepted() {
     let [publisher, mut custodian, listener] = start_line();
     publisher.share_file("Эфир.mp3", b"refused");

@@ -271,19 +271,25 @@ fn wipe_deletes_a_download_in_the_trash_and_keeps_a_copy_there() {
 #[test]
 fn wipe_finds_a_trashed_download_whose_row_was_deleted() {
     let [node, holder] = start_line();
-    for name in ["trashed.mp3", "deleted.mp3"] {
+    for name in ["trashed.mp3", "deleted.mp3", "edited.mp3"] {
         download_file(&node, &holder, name);
     }
     let trashed_path = node.resolve_path(".local/share/Trash/files/trashed.mp3");
     fs::create_dir_all(trashed_path.parent().unwrap()).unwrap();
     fs::rename(node.resolve_path("saved/trashed.mp3"), &trashed_path).unwrap();
     fs::remove_file(node.resolve_path("saved/deleted.mp3")).unwrap();
+    let original_path = trashed_path.with_file_name("edited.mp3");
+    fs::rename(node.resolve_path("saved/edited.mp3"), &original_path).unwrap();
+    node.write_file("saved/edited.mp3", b"an edited copy");
     for download in node.query_json(&["download", "list"]) {
-        node.expect_success(&["download", "delete", &download["id"].to_string()]);
+        let options = if download["name"] == "edited.mp3" { &["--force"][..] } else { &[] };
+        node.expect_success(
+            &[&["download", "delete", &download["id"].to_string()], options].concat(),
+        );
     }
-    assert!(trashed_path.exists());
+    assert!(trashed_path.exists() && original_path.exists());
     node.expect_success(&WIPE);
-    assert!(!trashed_path.exists());
+    assert!(!trashed_path.exists() && !original_path.exists());
 }
 
 #[test]

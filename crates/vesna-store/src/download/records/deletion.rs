@@ -27,7 +27,8 @@ pub(in crate::download) struct UnstoredRemoval {
     erased: Option<(PathBuf, Box<TrackedRecord>)>,
     /// The canonical paths whose entries the library must erase.
     library_paths: Vec<PathBuf>,
-    /// The tombstone of a download that was gone. The wipe needs it if the file is in a trash.
+    /// The tombstone of a download whose path may have had another file, or none. The wipe needs it
+    /// if the saved file is in a trash.
     missing: Option<Box<Tombstone>>,
 }
 
@@ -134,7 +135,8 @@ impl DownloadRecords {
         library_paths.iter().for_each(|path| self.library.report_deleted_file(path));
         self.library.delete_tree_if_unused(hash);
         let missing = Tombstone::from_record(self.state.read().key, path, record)
-            .filter(|_| !has_file && entry.presence != Presence::DiskAbsent)
+            .filter(|_| !has_file || deletion != Deletion::Checked)
+            .filter(|_| entry.presence != Presence::DiskAbsent)
             .map(Box::new);
         let erased = Some((path.to_owned(), Box::new(entry)));
         Ok(UnstoredRemoval { edits: edits.into(), erased, library_paths, missing })
