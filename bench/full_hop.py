@@ -21,10 +21,11 @@ from typing import Any
 
 Record = dict[str, Any]
 
-HOP_KBIT = 2000
 WARM_UP_S = 60
+RESTART_DEADLINE_S = 10
 ARRIVAL_TIME_S = 40
 FAN_OUT = 10
+FAST_KBIT = 300_000
 MIN_FILE_COUNT = 100
 FILE_SIZE = 10_000_000
 # The length of a short data cell, divided by that of its chunk.
@@ -37,7 +38,7 @@ class Network:
         self.nodes: list[Record] = []
         self.links: list[Record] = []
 
-    def add_node(self, friend: int | None, up_kbit: int = 100_000, down_kbit: int = 100_000) -> int:
+    def add_node(self, friend: int | None, up_kbit: int = FAST_KBIT, down_kbit: int = FAST_KBIT) -> int:
         node = len(self.nodes)
         rates = {"up_kbit": up_kbit, "down_kbit": down_kbit}
         line = {"delay_ms": 10, "jitter_ms": 1, "loss_percent": 0, "buffer_ms": 200}
@@ -63,10 +64,11 @@ def build_scenario(
     network = Network()
     if hop == "downlink":
         sender = network.add_node(None)
-        last_hop = network.add_node(sender, down_kbit=HOP_KBIT)
+        last_hop = network.add_node(sender, down_kbit=arguments.hop_kbit)
     else:
-        sender = last_hop = network.add_node(None, HOP_KBIT, 16_000)
+        sender = last_hop = network.add_node(None, arguments.hop_kbit, 8 * arguments.hop_kbit)
     holders = [sender] if hop == "holder" else network.add_tree(sender, arguments.holders)
+    relay = len(network.nodes)
     users = network.add_tree(last_hop, min(arguments.users, download_count))
     file_count = max(MIN_FILE_COUNT, len(holders), -(-download_count // len(users)))
     files = [
@@ -91,11 +93,34 @@ def build_scenario(
         "sampled_node": sender,
         "sparse_stride": 4 * 4096,
     }
-    return [header, *network.nodes, *network.links, *files, *fetches]
+    fault = {"type": "fault", "at_s": WARM_UP_S, "action": "kill", "node": relay}
+    faults = [fault | {"for_s": arguments.outage_s}] if arguments.outage_s else []
+    return [header, *network.nodes, *network.links, *files, *fetches, *faults]
 
 
-def summarize_history(path: Path, hop: str) -> str:
-    events = [json.loads(line) for line in path.read_text().splitlines()]
+def find_advancing(events: list[Record], start_s: float) -> set[int]:
+    """Returns the fetches that verified a chunk in the `RESTART_DEADLINE_S` after `start_s`."""
+    verified_bytes: dict[int, int] = {}
+    advancing = set()
+    for event in events:
+        if event["event"] in ("progress", "completed"):
+            count = event.get("verified_bytes", FILE_SIZE)
+            is_in_window = start_s <= event["t_s"] <= start_s + RESTART_DEADLINE_S
+            if is_in_window and count > verified_bytes.get(event["op"], 0):
+                advancing.add(event["op"])
+            verified_bytes[event["op"]] = count
+    return advancing
+
+
+def summarize_restart(events: list[Record]) -> str:
+    kill_s, return_s = (event["t_s"] for event in events if event["event"] == "fault")
+    completed = {it["op"] for it in events if it["event"] == "completed" and it["t_s"] < return_s}
+    running = find_advancing(events, kill_s - RESTART_DEADLINE_S) - completed
+    resumed_count = len(running & find_advancing(events, return_s))
+    return f"; {resumed_count} of {len(running)} resumed in {RESTART_DEADLINE_S} s"
+
+
+def summarize_line(events: list[Record], hop: str, hop_kbit: int) -> str:
     first, last = (event for event in events if event["event"] == "counters")
     start_bytes: dict[int, int] = {}
     end_bytes: dict[int, int] = {}
@@ -119,7 +144,7 @@ def summarize_history(path: Path, hop: str) -> str:
         sent_bytes["request"] = sent_bytes["open"] = 0
     wasted_bytes = max(sent_bytes.pop("data") - verified_bytes * CELL_RATIO, 0)
     parts = [verified_bytes, verified_bytes * (CELL_RATIO - 1), wasted_bytes, *sent_bytes.values()]
-    line_bytes = HOP_KBIT * 125 * (last["t_s"] - first["t_s"])
+    line_bytes = hop_kbit * 125 * (last["t_s"] - first["t_s"])
     percents = [100 * part / line_bytes for part in [*parts, line_bytes - sum(parts)]]
     advanced_count = sum(count > start_bytes.get(op, 0) for op, count in end_bytes.items())
     reasons = ", ".join(f"{count} {reason}" for reason, count in breaks.most_common() if count)
@@ -141,7 +166,9 @@ def run_scenario(arguments: argparse.Namespace, hop: str, download_count: int, s
     with (directory / "output.txt").open("w") as output:
         command += ["--output-directory", directory]
         subprocess.run(command, stdout=output, stderr=subprocess.STDOUT, check=True)
-    row = f"{records[0]['name']:22}{summarize_history(directory / 'history.jsonl', hop)}"
+    events = list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
+    row = f"{records[0]['name']:22}{summarize_line(events, hop, arguments.hop_kbit)}"
+    row += summarize_restart(events) if arguments.outage_s else ""
     return f"{row}; load {os.getloadavg()[0]:.0f}" if arguments.real else row
 
 
@@ -158,6 +185,12 @@ def main() -> None:
         help="the slow line: a relay's uplink or downlink, or the only holder's uplink",
     )
     parser.add_argument("--downloads", nargs="+", type=int, default=[30, 300, 3000])
+    parser.add_argument("--hop-kbit", type=int, default=2000, help="the rate of the slow line")
+    parser.add_argument(
+        "--outage-s",
+        type=int,
+        help="kill the relay after the slow line for this long, at the end of the warm-up",
+    )
     parser.add_argument("--users", type=int, default=100, help="the most nodes that download")
     parser.add_argument("--holders", type=int, default=10, help="those behind a slow relay")
     parser.add_argument("--duration-s", type=int, default=120, help="the measured time")
