@@ -38,7 +38,9 @@ class Network:
         self.nodes: list[Record] = []
         self.links: list[Record] = []
 
-    def add_node(self, friend: int | None, up_kbit: int = FAST_KBIT, down_kbit: int = FAST_KBIT) -> int:
+    def add_node(
+        self, friend: int | None, up_kbit: int = FAST_KBIT, down_kbit: int = FAST_KBIT
+    ) -> int:
         node = len(self.nodes)
         rates = {"up_kbit": up_kbit, "down_kbit": down_kbit}
         line = {"delay_ms": 10, "jitter_ms": 1, "loss_percent": 0, "buffer_ms": 200}
@@ -125,7 +127,7 @@ def summarize_line(events: list[Record], hop: str, hop_kbit: int) -> str:
     start_bytes: dict[int, int] = {}
     end_bytes: dict[int, int] = {}
     breaks: Counter[str] = Counter()
-    for event in events:
+    for event in (event for event in events if event["t_s"] <= last["t_s"]):
         if event["event"] in ("progress", "unfinished", "completed"):
             end_bytes[event["op"]] = event.get("verified_bytes", FILE_SIZE)
             if event["t_s"] <= first["t_s"]:
@@ -158,7 +160,7 @@ def run_scenario(arguments: argparse.Namespace, hop: str, download_count: int, s
     scenario = directory / "input.jsonl"
     scenario.write_text("".join(json.dumps(record) + "\n" for record in records))
     program, *options = (
-        ["vesna-testnet"]
+        ["vesna-testnet", f"--work-directory={arguments.work_directory}"]
         if arguments.real
         else ["vesna-sim", f"--seed={seed}", "--threads=1", "--set=filter_bucket_count=4096"]
     )
@@ -177,6 +179,7 @@ def main() -> None:
     parser.add_argument("binary_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--real", action="store_true", help="run processes, not the simulator")
+    parser.add_argument("--work-directory", default="/dev/shm", help="for the processes' files")
     parser.add_argument(
         "--hops",
         nargs="+",

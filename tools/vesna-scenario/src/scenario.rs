@@ -117,7 +117,7 @@ pub struct Header {
     /// Makes each fetch a playback too: its file is read as a stream, and heard at this bit rate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub listen_kbit: Option<f64>,
-    /// The node whose counters the history has at `measure_from_s` and at `duration_s`.
+    /// The node whose counters the history has at `measure_from_s` and at the end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sampled_node: Option<NodeId>,
 }

@@ -306,7 +306,8 @@ impl<'a> Driver<'a> {
         let Some(node) = header.sampled_node.filter(|node| self.nodes.contains_key(node)) else {
             return;
         };
-        for at_s in [header.measure_from_s, header.duration_s] {
+        // At the very end, the harness is busy with the last status of every fetch.
+        for at_s in [header.measure_from_s, (header.duration_s - 2.0).max(header.measure_from_s)] {
             sleep_until(self.recorder.to_instant(at_s)).await;
             let statuses = self.fetch_statuses([node].into_iter()).await;
             for Status { counters, .. } in statuses.into_values().flatten() {

@@ -164,7 +164,7 @@ fn slow_line_carries_verified_bytes_under_any_number_of_downloads() {
 #[test]
 #[should_panic(expected = "known issue: a backlog wastes part of a very slow line")]
 fn known_issue_large_batch_on_256_kbit_receives_over_1_15_times_its_bytes() {
-    check_seeds(1, |rng| {
+    check_seeds(4, |rng| {
         let groups = [(100, 1_000_000, &[SLOW_HOLDER][..])];
         let scenario = build_line(rng, (Bottleneck::Downlink, 256.0), &groups);
         let mut backlog = Backlog::start(rng, &scenario, 100);

@@ -15,6 +15,7 @@ mod directories;
 mod engine;
 mod entries;
 mod flood;
+mod full_line;
 mod fuzz;
 mod integrity;
 mod lists;

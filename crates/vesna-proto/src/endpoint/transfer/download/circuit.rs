@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::channel::Channel;
 use super::controller::Controller;
 use super::progress::ChunkProgress;
-use super::source::Source;
+use super::source::{MAX_REOPEN_RATE, Source};
 use crate::endpoint::{Context, Path};
 use crate::stats::DropReason;
 use crate::wire::frame::{Frame, Request};
@@ -32,6 +32,13 @@ const OVERDUE_MARGIN: Duration = Duration::from_millis(700);
 /// Links deliver chunks out of order. One that is overtaken for longer than a few retransmissions
 /// take was dropped.
 const MAX_REORDERING: Duration = Duration::from_millis(600);
+
+/// When a relay returns, all of its circuits reopen at once. For this long, each slow one requests
+/// only its first chunk, so that all get theirs before any gets a second.
+const REOPEN_TIME: Duration = Duration::from_secs(5);
+
+/// Replaces [`PROBE_DELAY`] for that chunk, which the burst may have pushed out of a queue.
+const REOPEN_PROBE_DELAY: Duration = Duration::from_millis(2500);
 
 /// A chunk that was requested on this circuit and has not arrived.
 struct Pending {
@@ -63,6 +70,8 @@ pub(super) struct Circuit {
     pub(super) is_proven: bool,
     /// When the newest chunk arrived.
     pub(super) delivered_at: Option<Time>,
+    /// The end of its [`REOPEN_TIME`], or zero.
+    reopened_until: Time,
     /// In the order of the requests, in which the source sends the responses.
     pending: VecDeque<Pending>,
 }
@@ -71,7 +80,10 @@ impl Circuit {
     /// Creates a circuit that starts at `rate`, in chunks per second.
     pub(super) fn new(context: &mut Context<'_>, source: Source, rate: f64) -> Self {
         let round_trip = source.path.hops.round_trip + INITIAL_REMOTE_ROUND_TRIP;
+        let is_reopened =
+            source.failure_count > 0 && !source.is_congested && rate < MAX_REOPEN_RATE;
         Self {
+            reopened_until: if is_reopened { context.now + REOPEN_TIME } else { Time::ZERO },
             channel: Channel::new(context, &source),
             source,
             controller: Controller::new(rate, round_trip),
@@ -96,8 +108,14 @@ impl Circuit {
 
     /// Returns whether one chunk is to be requested beyond the window. See [`PROBE_DELAY`].
     pub(super) fn is_probe_due(&self, now: Time, wait_start: Time) -> bool {
-        self.is_waiting(now, wait_start, PROBE_DELAY)
+        let is_reopened = self.reopened_until > Time::ZERO && self.delivered_at.is_none();
+        self.is_waiting(now, wait_start, if is_reopened { REOPEN_PROBE_DELAY } else { PROBE_DELAY })
             && self.pending.back().is_none_or(|last| now - last.requested_at >= PROBE_INTERVAL)
+    }
+
+    /// Returns whether the circuit is in its [`REOPEN_TIME`], and has requested its first chunk.
+    pub(super) fn is_yielding(&self, now: Time) -> bool {
+        now < self.reopened_until && (self.delivered_at.is_some() || !self.pending.is_empty())
     }
 
     /// Handles a status or data cell.
@@ -261,6 +279,9 @@ impl Circuit {
         self.release_lost(now, progress);
         let round_trip = requested_at.map(|requested_at| now - requested_at);
         self.controller.handle_chunk(now, round_trip, marks, context.tuning);
+        if now < self.reopened_until {
+            self.controller.discard_samples();
+        }
         self.delivered_at = Some(now);
     }
 }

@@ -19,6 +19,10 @@ const QUICK_RETRY_COUNT: u32 = 40;
 /// In chunks per second: half of the lowest rate that marks can express.
 pub(super) const MIN_INITIAL_RATE: f64 = 1.0;
 
+/// The rate, in chunks per second, from which a line has too few circuits to be overloaded when all
+/// reopen at once.
+pub(super) const MAX_REOPEN_RATE: f64 = 2.0;
+
 /// What a hit provides for opening a circuit. Nothing in it identifies the holder.
 ///
 /// A `Source<()>` is what the files of one hit have in common.
@@ -41,6 +45,10 @@ pub(crate) struct Source<File = FileInfo> {
     pub(super) failure_count: u32,
     /// Whether the last of them broke as [`BreakReason::Congested`].
     pub(super) is_congested: bool,
+    /// Those of them that broke so. A new route starts from the download's other congested ones.
+    pub(super) congestion_count: u8,
+    /// Whether `rate` was measured on a circuit that then broke, and is not a hit's mark.
+    is_measured: bool,
 }
 
 impl<File> Source<File> {
@@ -62,6 +70,8 @@ impl<File> Source<File> {
             retry_at: self.retry_at,
             failure_count: self.failure_count,
             is_congested: self.is_congested,
+            congestion_count: self.congestion_count,
+            is_measured: self.is_measured,
         };
         (self.file, source)
     }
@@ -92,6 +102,8 @@ impl Source {
             retry_at: now,
             failure_count: 0,
             is_congested: false,
+            congestion_count: 0,
+            is_measured: false,
         }
     }
 
@@ -121,6 +133,22 @@ impl Source {
         }
     }
 
+    /// Lets a route that has broken without a chunk continue from the download's `others`, which
+    /// probably share its bottleneck.
+    ///
+    /// Each hit would otherwise restart the backoff. And after an outage, a slow download would open
+    /// all of its routes at once, at the rates that their marks promised long ago.
+    pub(super) fn inherit_state(&mut self, others: &[Self]) {
+        let measured_rates = others.iter().filter(|it| it.is_measured).map(|it| it.rate);
+        if let Some(rate) = measured_rates.reduce(f64::max).filter(|&rate| rate < MAX_REOPEN_RATE) {
+            self.rate = self.rate.min(rate);
+        }
+        if self.failure_count == 0 {
+            let congested = others.iter().filter(|it| it.is_congested && it.failure_count > 0);
+            self.congestion_count = congested.map(|it| it.congestion_count).max().unwrap_or(0);
+        }
+    }
+
     /// Schedules the next attempt after a break, or returns `None` if there should be none.
     /// `is_proven` means that the circuit delivered a chunk.
     ///
@@ -132,13 +160,24 @@ impl Source {
         is_proven: bool,
         rng: &mut impl Rng,
     ) -> Option<Self> {
+        if is_proven {
+            (self.congestion_count, self.is_measured) = (0, true);
+        }
+        let is_after_outage = self.failure_count > 0 && !self.is_congested;
         let delay_s = match reason {
+            // The route had no capacity before, and the downloads that it carried come first.
+            BreakReason::LinkDown if self.congestion_count > 0 => 12.0..20.0,
             BreakReason::LinkDown if self.failure_count == 0 => 1.0..2.0,
             BreakReason::LinkDown if self.failure_count < QUICK_RETRY_COUNT => 0.5..3.0,
             BreakReason::Timeout if self.failure_count < QUICK_RETRY_COUNT / 4 => 0.0..1.0,
             BreakReason::SourceBusy => 4.0..12.0,
             BreakReason::Congested if is_proven => 4.0..12.0,
-            BreakReason::Congested => 15.0..29.0,
+            // All circuits of a relay that has returned open at once, which is no lasting overload.
+            BreakReason::Congested if is_after_outage && self.congestion_count == 0 => 1.0..3.0,
+            BreakReason::Congested if self.congestion_count == 0 => 15.0..29.0,
+            // Each retry costs the full line an error. The next break follows within 12 s of the
+            // retry, and a download that gets no chunk must report one every 60 s.
+            BreakReason::Congested => 42.0..47.5,
             // A download must advance within 10 s of a relay's return.
             BreakReason::LinkDown => 2.0..5.0,
             BreakReason::Timeout => 2.0..8.0,
@@ -150,6 +189,7 @@ impl Source {
         self.is_congested = reason == BreakReason::Congested;
         if self.is_congested {
             self.rate = MIN_RATE;
+            self.congestion_count = self.congestion_count.saturating_add(u8::from(!is_proven));
         }
         self.retry_at = now + Duration::from_secs_f64(rng.random_range(delay_s));
         self.failure_count += 1;
