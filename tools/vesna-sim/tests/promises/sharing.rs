@@ -164,21 +164,23 @@ fn crowd_of_listeners_waits_for_its_one_mirror() {
 
 #[test]
 fn listeners_move_to_a_new_holder_that_started_after_them() {
-    const CROWD_SIZE: NodeId = 6;
-    const SHARER: NodeId = 2 + CROWD_SIZE;
+    const SHARER: NodeId = 1;
+    const HOLDER: NodeId = 9;
     check_seeds(4, |rng| {
-        let mut scenario = build_star(rng, SHARER, &[1], 30_000_000);
-        // The sharer's downlink leaves the holder's uplink so much room that it refuses no listener.
-        (scenario.lines[1].up_kbit, scenario.lines[SHARER as usize].down_kbit) = (8000.0, 5000.0);
+        // The holder's entry is slow, so its own uplink is idle, and it refuses no listener.
+        let links = (1..HOLDER).map(|b| Link { a: 0, b }).chain([Link { a: 8, b: HOLDER }]);
+        let mut scenario = build_scenario(rng, links.collect(), &[HOLDER], 10_000_000);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+        scenario.lines[8].up_kbit = 4000.0;
         scenario.download_sharers.insert(SHARER);
         let mut network = start_network(rng, &scenario);
         network.run_for(to_duration(2.0));
-        (2..SHARER).for_each(|node| start_fetch(&mut network, node));
+        (2..8).for_each(|node| start_fetch(&mut network, node));
         network.run_for(to_duration(20.0));
         start_fetch(&mut network, SHARER);
-        wait_for_completion(&mut network, SHARER, 70.0);
-        // The first holder would need over 150 s more.
-        wait_for_completions(&mut network, 1 + CROWD_SIZE as usize, 55.0);
+        wait_for_completion(&mut network, SHARER, 90.0);
+        // The first holder would need about 90 s more.
+        wait_for_completions(&mut network, 7, 45.0);
     });
 }
 
