@@ -4,6 +4,7 @@ use std::sync::MutexGuard;
 use std::time::Duration;
 
 use vesna_link::Transport::{Tcp, Udp};
+use vesna_proto::Lane;
 
 use crate::network::pipe::Pipe;
 use crate::network::{End, Line, Network};
@@ -138,6 +139,24 @@ fn new_link_does_not_take_a_policers_burst_for_its_rate() {
         let received_len = network.get_friend(ends[1]).received_bulk_len;
         assert!(received_len >= 100_000, "{received_len} bytes received with seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: new bulk waits")]
+fn known_issue_cut_to_64_kbit_stalls_a_running_transfer() {
+    let mut network = Network::new(27, &[Line { up_mbit: 8.0, ..CLEAN_LINE }, CLEAN_LINE]);
+    let ends = network.add_friendship(0, 1);
+    network.get_friend(ends[0]).bulk_count = u64::MAX;
+    network.run_for(5.0);
+    network.nodes[0].line = Line::new([0.064, 0.064, 15.0, 0.0, 0.0, 1000.0]);
+    network.run_for(2.0);
+    network.get_friend(ends[0]).bulk_count = 0;
+    network.get_friend(ends[0]).outbox.push_back((Lane::Bulk, vec![0; 100]));
+    // A circuit breaks after this long without a chunk.
+    network.run_for(12.0);
+    assert_eq!(network.get_friend(ends[1]).up_count, 1);
+    let message_count = network.get_friend(ends[1]).inbox.len();
+    assert_eq!(message_count, 1, "known issue: new bulk waits for the repair of a whole window");
 }
 
 #[test]
