@@ -105,7 +105,8 @@ test_lower_quota_frees_a_mirror_disk_that_is_full_to_the_last_byte() {
     # A mirror that has never committed a row needs the reserve too.
     wait_until has_mirror_field crowded '"is_loading":false'
     mount -o remount,size=20M crowded && fill_disk crowded
-    run_quietly crowded mirror quota 1.5 || fail "mirror quota: $(<output)"
+    # A quota below the catalog's planned size would select its shard only by chance.
+    run_quietly crowded mirror quota 3 || fail "mirror quota: $(<output)"
     rm crowded/filler && mount -o remount,size=1134M crowded
     create_sharer plenty crowded
     mirror_library crowded 4 plenty
