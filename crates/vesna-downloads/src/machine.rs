@@ -153,7 +153,13 @@ impl Downloads {
             None => self.add_request(&new),
         };
         if self.get_collection(id).is_some() {
-            self.update_collection(id, |own| own.request.is_network_only = new.is_network_only);
+            self.update_collection(id, |own| {
+                own.request.is_network_only = new.is_network_only;
+                // Either of two links that lead to one edition may be a stranger's.
+                let requested_link = new.stable_link.as_deref();
+                (own.request.stable_link)
+                    .take_if(|link| requested_link.is_some_and(|other| other != &**link));
+            });
             self.mark_unstored(id, Duration::ZERO);
             self.repeat_collection(now, id, new.selection);
             return id;

@@ -46,7 +46,7 @@ pub struct NewEdition {
     pub origin: CollectionOrigin,
     /// Whether its key is revoked or redirected, so that anyone may have signed with it.
     pub is_key_retired: bool,
-    /// A link that the user follows and that leads to this edition.
+    /// A followed link of a known publisher that leads to this edition.
     pub followed_link: Option<String>,
     /// The collections under other keys whose links now lead to this edition through redirects,
     /// each with that link.
@@ -111,10 +111,15 @@ impl Downloads {
         if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
-            // Anyone can redirect a link to this key, so a later link gains no control of the directory.
+            // Anyone can redirect a link to this key. So a later link gains no control of the
+            // directory, and the earlier one loses it unless it is the one that was requested.
             let redirected_link = earlier_id.and_then(|id| edition.redirected_links.get(&id));
-            request.stable_link = (earlier.request.stable_link.clone())
-                .or_else(|| redirected_link.map(|link| link.as_str().into()));
+            let earlier_link =
+                redirected_link.map(String::as_str).or(earlier.request.stable_link.as_deref());
+            request.stable_link = match request.stable_link.take() {
+                None if redirected_link.is_none() => earlier_link.map(Into::into),
+                link => link.filter(|link| Some(&**link) == earlier_link),
+            };
             if request.output_path.as_deref() == Some(&directory) || prefetched_hashes.is_some() {
                 request.output_path = earlier.request.output_path.clone();
             }
@@ -323,11 +328,14 @@ impl Downloads {
     ) -> Vec<(&DownloadEntry, &Collection)> {
         let (hash, listing) = (self.entries.get(id).map(|entry| entry.hash), &edition.listing);
         let hashes: HashSet<ContentHash> = listing.files.iter().map(|file| file.hash).collect();
+        let request = self.entries.get(id).and_then(DownloadEntry::get_request);
+        let requested_link = request.and_then(|request| request.stable_link.as_deref());
         let predecessors = self.iter_collections().filter(|(entry, earlier)| {
+            let is_redirected = (edition.redirected_links.get(&entry.id))
+                .is_some_and(|link| requested_link.is_none_or(|requested| requested == link));
             let has_same_key = earlier.listing.publisher_key == listing.publisher_key;
             earlier.listing.title == listing.title
-                && ((has_same_key && earlier.listing.serial <= listing.serial)
-                    || edition.redirected_links.contains_key(&entry.id))
+                && ((has_same_key && earlier.listing.serial <= listing.serial) || is_redirected)
                 && entry.removal.is_none()
                 && (Some(entry.hash) == hash || !edition.is_key_retired)
                 && (Some(entry.hash) == hash

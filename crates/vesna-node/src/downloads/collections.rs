@@ -106,7 +106,8 @@ impl DownloadDriver {
                 known.get_status(own.key, collection.serial) == EditionStatus::Current
             })
         };
-        let follows = library.list_follows();
+        let mut follows = library.list_follows();
+        follows.retain(|follow| library.publishers().find_name(&follow.link.key).is_some());
         let followed_link =
             follows.iter().map(|follow| &follow.link).find(|link| opens_edition(link));
         NewEdition {

@@ -68,6 +68,7 @@ fn directory_follows_the_followed_link_and_not_one_that_a_stranger_has_redirecte
         let root_path = export_key(publisher);
         publisher.expect_success(&["publisher", "redirect"]);
         if is_followed {
+            listener.expect_success(&["publisher", "add", "Radio", &link]);
             listener.expect_success(&["follow", "add", &link]);
         }
         let edition = publish_episode(publisher, "2.mp3");
@@ -82,6 +83,28 @@ fn directory_follows_the_followed_link_and_not_one_that_a_stranger_has_redirecte
         listener.expect_success(&["get", &link]);
         let expected: &[&str] = if is_followed { &["4.mp3"] } else { &["1.mp3", "2.mp3", "3.mp3"] };
         assert_eq!(list_names(listener, "Эфир"), expected);
+    }
+}
+
+#[test]
+fn stranger_who_redirects_to_a_publisher_and_away_again_retracts_none_of_its_episodes() {
+    for is_redirect_fetched in [false, true] {
+        let [publisher, listener, stranger, accomplice] = &start_line();
+        let genuine = publish_episode(publisher, "genuine.mp3");
+        let forged = publish_episode(accomplice, "forged.mp3");
+        let link = editions::get_stable_link(&publish_episode(stranger, "other.mp3"));
+        let redirect_to = |edition: &serde_json::Value| {
+            let key = edition["publisher_key"].as_str().unwrap();
+            stranger.expect_success(&["publisher", "redirect", key]);
+        };
+        listener.expect_success(&["get", &link]);
+        redirect_to(&genuine);
+        let command: &[&str] = if is_redirect_fetched { &["get"] } else { &["follow", "add"] };
+        listener.expect_success(&[command, &[&link]].concat());
+        let directory = listener.expect_success(&["get", &editions::get_stable_link(&genuine)]);
+        redirect_to(&forged);
+        listener.expect_success(&["get", &link]);
+        assert_eq!(read_directory(directory.trim_end()), to_map(&[("genuine.mp3", "genuine.mp3")]));
     }
 }
 
