@@ -1,4 +1,4 @@
-# Circuits broke as `timeout` without a fault (not reproduced)
+# Circuits broke as `timeout` without a fault (one cause fixed)
 
 **Found by** the checker, on [40,000 nodes of version 1](../measurements/version-1-figures.md#what-falls-short) and
 [under replication](../waiting-downloads.md#the-reason-for-a-break).
@@ -13,4 +13,7 @@ were not run again.
 **A possible cause.** Errors and keepalives are dropped after 2 s in a queue too. If all of one circuit's are lost for 13 s, its ends know
 no better reason.
 
-**Test.** None, since no case is known.
+**One case.** Under 3,000 downloads, a simulated holder of 2 Mbit/s caused 17,000 timeouts in 2 minutes. It refused each circuit with a status and a `Close`, and those overflowed their
+queue. A source now [refuses with an error](../full-line.md), and the same runs have no timeout. It is not known whether the first reports had this cause.
+
+**Test.** `slow_holder_under_800_downloads_carries_75_percent_verified_bytes` allows no timeout.
