@@ -186,7 +186,7 @@ fn waiting_downloads_cause_no_break_and_few_locators() {
         backlog.network.run_for(to_duration(900.0));
         let (new_break_count, new_locator_count) = count_costs(&backlog);
         assert_eq!(new_break_count, break_count);
-        assert!(new_locator_count - locator_count <= 150, "{locator_count}, {new_locator_count}");
+        assert!(new_locator_count - locator_count <= 200, "{locator_count}, {new_locator_count}");
         assert_eq!(backlog.count_completed(0..16), 16, "the oldest complete first");
     });
 }
@@ -305,6 +305,106 @@ fn backlog_goes_on_within_10_s_of_a_relays_return() {
             backlog.network.run_for(to_duration(20.0));
             let measurement = backlog.measure(0..300, 60.0);
             assert!(measurement.verified_kbit >= 750.0, "{measurement:?} after {outage_s} s");
+        });
+    }
+}
+
+/// Returns `count` downloads from [`SLOW_HOLDER`] on `slow_kbit` after 45 s, and one unstarted file of
+/// `size` bytes at [`FAST_HOLDER`], which has `other_kbit`.
+fn start_two_holders(
+    rng: &mut StdRng,
+    (count, slow_kbit): (usize, f64),
+    (size, other_kbit): (u64, f64),
+) -> Backlog {
+    let groups = [(count, 10_000_000, &[SLOW_HOLDER][..]), (1, size, &[FAST_HOLDER])];
+    let mut scenario = build_line(rng, (Bottleneck::Holder, slow_kbit), &groups);
+    scenario.lines[FAST_HOLDER as usize].up_kbit = other_kbit;
+    let mut backlog = Backlog::start(rng, &scenario, count);
+    backlog.network.run_for(to_duration(45.0));
+    backlog
+}
+
+#[test]
+fn backlog_of_a_departed_holder_blocks_no_download() {
+    for delay_s in [1.0, 30.0, 200.0] {
+        check_seeds(2, |rng| {
+            let mut backlog = start_two_holders(rng, (200, 800.0), (500_000, 5e4));
+            backlog.network.node_mut(SLOW_HOLDER).kill();
+            backlog.network.run_for(to_duration(delay_s));
+            backlog.start_downloads(200..201);
+            backlog.wait_for_files(200..201, 20.0);
+        });
+    }
+}
+
+#[test]
+fn departed_holder_of_a_result_is_reported_beside_a_backlog() {
+    check_seeds(3, |rng| {
+        let mut backlog = start_two_holders(rng, (30, 400.0), (500_000, 5e4));
+        let (protocol, now) = backlog.network.node_mut(USER).protocol_mut().unwrap();
+        protocol.start_search(now, "lecture 31").unwrap();
+        backlog.network.run_for(to_duration(10.0));
+        backlog.network.node_mut(FAST_HOLDER).kill();
+        backlog.network.run_for(to_duration(10.0));
+        backlog.start_downloads(30..31);
+        let hash = backlog.files[30].0;
+        wait_until(&mut backlog.network, 45.0, "the holder is reported", |network| {
+            let status = network.node(USER).protocol().unwrap().get_download_status(&hash);
+            status.unwrap().stall == Some(StallReason::NotFound)
+        });
+    });
+}
+
+#[test]
+fn download_from_an_idle_slow_holder_passes_a_backlog() {
+    check_seeds(3, |rng| {
+        let mut backlog = start_two_holders(rng, (30, 200.0), (2_000_000, 480.0));
+        backlog.start_downloads(30..31);
+        // Its holder needs 39 s.
+        backlog.wait_for_files(30..31, 65.0);
+    });
+}
+
+#[test]
+fn played_recording_from_another_holder_stops_no_download() {
+    for (count, kbit) in [(12, 800.0), (30, 800.0), (30, 400.0)] {
+        check_seeds(2, |rng| {
+            let mut backlog = start_two_holders(rng, (count, 800.0), (40_000_000, kbit));
+            backlog.start_stream(count);
+            backlog.network.run_for(to_duration(45.0));
+            let verified_kbit = backlog.measure(0..count, 60.0).verified_kbit;
+            assert!(verified_kbit >= 600.0, "{verified_kbit} for {count} beside {kbit}");
+        });
+    }
+}
+
+#[test]
+fn waiting_downloads_find_a_fast_holder_that_comes_online() {
+    check_seeds(3, |rng| {
+        let groups =
+            [(15, 2_000_000, &[SLOW_HOLDER][..]), (15, 2_000_000, &[SLOW_HOLDER, FAST_HOLDER])];
+        let mut scenario = build_line(rng, (Bottleneck::Holder, 200.0), &groups);
+        scenario.lines[FAST_HOLDER as usize].up_kbit = 4000.0;
+        let mut backlog = Backlog::start(rng, &scenario, 0);
+        backlog.network.node_mut(FAST_HOLDER).kill();
+        backlog.network.run_for(to_duration(5.0));
+        backlog.start_downloads(0..30);
+        backlog.network.run_for(to_duration(45.0));
+        backlog.network.node_mut(FAST_HOLDER).start();
+        backlog.network.run_for(to_duration(210.0));
+        assert!(backlog.count_completed(15..30) >= 12, "{}", backlog.count_completed(15..30));
+    });
+}
+
+#[test]
+fn backlog_goes_on_within_10_s_of_its_entrys_return() {
+    for outage_s in [380.0, 420.0] {
+        check_seeds(2, |rng| {
+            let mut backlog = start_two_holders(rng, (20, 400.0), (1, 5e4));
+            backlog.network.node_mut(1).kill();
+            backlog.network.run_for(to_duration(outage_s));
+            backlog.network.node_mut(1).start();
+            assert!(backlog.measure(0..20, 10.0).verified_kbit > 0.0, "after {outage_s} s");
         });
     }
 }

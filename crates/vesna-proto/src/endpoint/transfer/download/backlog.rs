@@ -5,7 +5,7 @@
 //! close their circuits, and a download opens one or searches only in a turn.
 //!
 //! No mark shows which downloads share a bottleneck. So the oldest get turns until four are
-//! *saturated*, and the others only if a hit promises more than a share of such a line.
+//! *saturated*, and the others are probed, first those whose hits promise more than such a share.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -52,8 +52,16 @@ const AMPLE_RATE_FACTOR: f64 = 4.0;
 const MAX_TURN_BACKOFF_EXPONENT: u8 = 5;
 const MAX_PROBE_BACKOFF_EXPONENT: u8 = 3;
 
-/// The interval between the searches of downloads that have searched before.
+/// The interval between the searches of downloads that have searched before, and the least
+/// between those of one download.
 const REPEATED_SEARCH_INTERVAL: Duration = Duration::from_secs(15);
+const MIN_DOWNLOAD_SEARCH_INTERVAL: Duration = Duration::from_secs(45);
+
+/// For this long after the user has started a download, no failed probe delays its own.
+const NEW_DOWNLOAD_AGE: Duration = Duration::from_secs(30);
+
+/// Routes that bring neither a chunk nor congestion for this long are not overloaded, but gone.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -73,6 +81,7 @@ struct Windows {
     failed_probe_count: u8,
     probe_failed_at: Time,
     searched_at: Time,
+    began_at: Time,
 }
 
 /// What a download with circuits takes from its routes.
@@ -83,7 +92,7 @@ enum Load {
     /// One more download on its bottleneck could make it slow.
     Saturated,
     Fast,
-    /// It is deferred, or its requests have timed out.
+    /// It is deferred, its requests have timed out, or it retries a broken route.
     Idle,
 }
 
@@ -112,22 +121,28 @@ impl Backlog {
         if rate > 0.0 {
             self.capacity = rate.max(self.capacity * CAPACITY_RETENTION);
         }
-        let demand_count = count(&|it| !it.is_searching() && it.get_load(now) != Some(Load::Fast));
+        let demand_count = count(&|it| !it.lacks_route() && it.get_load(now) != Some(Load::Fast));
         let (min_count, count_per_rate) = match is_stream_first {
             true => (MIN_AFFORDABLE_COUNT_BESIDE_STREAM, 0.0),
             false => (MIN_AFFORDABLE_COUNT, AFFORDABLE_COUNT_PER_RATE),
         };
         // Only saturated downloads show what the routes of the waiting ones can afford.
         let saturated_rate = sum_rates(|load| load == Load::Saturated);
-        if demand_count <= min_count.max(END_SHARE * count_per_rate * saturated_rate) {
+        let congested_count = count(&|it| it.is_congested(now));
+        let is_loaded = congested_count > 0.0
+            || downloads
+                .iter()
+                .filter_map(|it| it.find_chunk_time())
+                .any(|at| now - at < LOAD_TIMEOUT);
+        if !is_loaded || demand_count <= min_count.max(END_SHARE * count_per_rate * saturated_rate)
+        {
             self.state = None;
         } else if self.state.is_none() {
-            let congested_count = count(&|it| it.last_break == Some(BreakReason::Congested));
             let is_slow =
                 congested_count > MAX_SLOW_COUNT as f64 || count(&|it| it.is_deferred(now)) > 0.0;
             let is_overloaded = congested_count > demand_count / 2.0
                 || (is_slow && demand_count > count_per_rate * self.capacity);
-            self.state = is_overloaded.then(Windows::default);
+            self.state = is_overloaded.then(|| Windows { began_at: now, ..Windows::default() });
         }
     }
 }
@@ -151,16 +166,17 @@ impl Windows {
             return;
         }
         (download.turn_kind, download.turn_end) = (TurnKind::Exemption, download.turn_end.min(now));
-        // Looking for an absent file costs the line nothing.
-        let is_absent = download.is_searching();
+        // Looking for an absent file or holder costs the line nothing.
+        let is_absent = download.lacks_route();
         if kind == TurnKind::Search {
             let is_promising = |rate| download.find_promising_time(now, rate).is_some();
-            if is_absent || is_promising(slow_rate) {
+            let fast_rate = slow_rate.max(RATE_PER_CIRCUIT);
+            if is_absent || is_promising(fast_rate) {
                 self.search_count = MAX_SEARCH_COUNT.min(self.search_count + 1);
             } else {
                 self.search_count /= 2;
             }
-            if is_promising(AMPLE_RATE_FACTOR * slow_rate.max(RATE_PER_CIRCUIT)) {
+            if is_promising(AMPLE_RATE_FACTOR * fast_rate) {
                 self.record_success();
             }
             return;
@@ -183,11 +199,10 @@ impl Windows {
     }
 
     /// Returns whether the marks that led the last probes astray still delay one for `download`.
-    /// A download that the user has started since is not delayed.
     fn is_probe_delayed(&self, now: Time, download: &Download) -> bool {
         self.failed_probe_count > 0
             && now - self.probe_failed_at < TURN_DURATION * (1 << self.failed_probe_count)
-            && download.started_at < self.probe_failed_at
+            && now - download.started_at >= NEW_DOWNLOAD_AGE
     }
 }
 
@@ -208,10 +223,19 @@ pub(in super::super) fn serve_backlog<'a>(
     table.has_backlog = backlog.state.is_some();
     let capacity = backlog.capacity;
     let Some(windows) = &mut backlog.state else {
-        downloads.iter_mut().for_each(|download| download.turn_kind = TurnKind::Exemption);
+        for download in downloads {
+            (download.turn_kind, download.failed_turn_count) = (TurnKind::Exemption, 0);
+        }
         return Vec::new();
     };
-    downloads.iter_mut().for_each(|download| windows.finish_turn(now, download, slow_rate));
+    let chunk_time = downloads.iter().filter_map(|download| download.find_chunk_time()).max();
+    for download in &mut downloads {
+        windows.finish_turn(now, download, slow_rate);
+        // A waiting download writes nothing, so only another one can show that the disk has room.
+        if download.circuits.is_empty() && chunk_time > Some(download.paused_until) {
+            download.write_error = None;
+        }
+    }
     let count = |is_counted: &dyn Fn(&Download) -> bool| {
         downloads.iter().filter(|download| is_counted(download)).count()
     };
@@ -230,6 +254,10 @@ pub(in super::super) fn serve_backlog<'a>(
     let mut keys = Vec::new();
     let mut grant_turns = |downloads: Vec<&mut Download>, kind| {
         for download in downloads {
+            // Only a download without a source searches, and the hit replaces a slow one.
+            if kind == TurnKind::Search {
+                download.sources = Vec::new();
+            }
             (download.turn_kind, download.turn_end) = (kind, now + TURN_DURATION);
             keys.push((download.owner, download.hash));
         }
@@ -237,8 +265,10 @@ pub(in super::super) fn serve_backlog<'a>(
     if saturated_count < MAX_SLOW_COUNT && !is_stream_first {
         let free_count =
             (MAX_SLOW_COUNT + windows.start_count).saturating_sub(saturated_count + starting_count);
-        let oldest = take_least(&mut waiting, free_count, |it| Some(it.serial));
+        let oldest = take_least(&mut waiting, free_count, |it| Some(it.failed_turn_count));
         grant_turns(oldest, TurnKind::Start);
+        // The starts reach the others soon, but a later request must not wait for all of them.
+        waiting.retain(|download| download.started_at > windows.began_at);
     } else {
         // A download whose route was congested at its turn takes the place of a newer one.
         let last_serial = saturated_serials.get(MAX_SLOW_COUNT - 1).filter(|_| !is_stream_first);
@@ -246,33 +276,44 @@ pub(in super::super) fn serve_backlog<'a>(
             (it.serial < *last_serial?).then_some(it.serial)
         });
         grant_turns(older, TurnKind::Start);
-
-        let free_count = (1 + windows.start_count).saturating_sub(probe_count);
-        let promising = take_least(&mut waiting, free_count, |it| {
-            it.find_promising_time(now, slow_rate)
-                .filter(|_| !windows.is_probe_delayed(now, it))
-                .map(Reverse)
-        });
-        grant_turns(promising, TurnKind::Probe);
-
-        // Each search costs every node a query, so only the first of a download follows quickly.
-        let since_search = now - windows.searched_at;
-        let is_earned = since_search.as_secs_f64() * capacity >= CHUNKS_PER_SEARCH
-            || since_search >= MAX_SEARCH_INTERVAL;
-        let free_count = usize::from(is_earned) + windows.search_count;
-        let mut searching = take_least(&mut waiting, free_count, |it| {
-            let is_unsearched = it.sources.is_empty() && !it.has_searched_since(Time::ZERO);
-            is_unsearched.then_some((it.turn_end, Reverse(it.serial)))
-        });
-        if searching.is_empty() && since_search >= REPEATED_SEARCH_INTERVAL {
-            searching =
-                take_least(&mut waiting, 1, |it| it.sources.is_empty().then_some(it.turn_end));
-        }
-        if !searching.is_empty() {
-            windows.searched_at = now;
-        }
-        grant_turns(searching, TurnKind::Search);
     }
+
+    // Marks are coarse and may be old, so a download that has had no circuit is tried in any case.
+    let free_count = (1 + windows.start_count).saturating_sub(probe_count);
+    let probed = take_least(&mut waiting, free_count, |it| {
+        let promising_time = it.find_promising_time(now, slow_rate.max(RATE_PER_CIRCUIT));
+        let is_candidate = promising_time.is_some() || (it.is_new() && it.has_source());
+        let is_new = now - it.started_at < NEW_DOWNLOAD_AGE;
+        (is_candidate && !windows.is_probe_delayed(now, it)).then_some(Reverse((
+            is_new,
+            promising_time,
+            it.serial,
+        )))
+    });
+    grant_turns(probed, TurnKind::Probe);
+
+    // Each search costs every node a query, so only the first of a download follows quickly.
+    let since_search = now - windows.searched_at;
+    let is_earned = since_search.as_secs_f64() * capacity >= CHUNKS_PER_SEARCH
+        || since_search >= MAX_SEARCH_INTERVAL;
+    let free_count = usize::from(is_earned) + windows.search_count;
+    let mut searching = take_least(&mut waiting, free_count, |it| {
+        let is_unsearched = it.sources.is_empty() && !it.has_searched_since(Time::ZERO);
+        is_unsearched.then_some((it.turn_end, Reverse(it.serial)))
+    });
+    if searching.is_empty() {
+        let free_count =
+            usize::from(since_search >= REPEATED_SEARCH_INTERVAL) + windows.search_count;
+        searching = take_least(&mut waiting, free_count, |it| {
+            let tried_at = it.turn_end.max(it.started_at);
+            (now - tried_at >= MIN_DOWNLOAD_SEARCH_INTERVAL)
+                .then_some((tried_at, Reverse(it.serial)))
+        });
+    }
+    if !searching.is_empty() {
+        windows.searched_at = now;
+    }
+    grant_turns(searching, TurnKind::Search);
 
     // Closing waits for the requested chunks, which would otherwise cross the bottleneck in vain.
     for download in others {
@@ -288,7 +329,8 @@ pub(in super::super) fn serve_backlog<'a>(
     keys
 }
 
-/// Removes and returns up to `max_count` of the `downloads` that have a rank, the least first.
+/// Removes and returns up to `max_count` of the `downloads` that have a rank: the least, and of
+/// equal ones the oldest.
 fn take_least<'a, Rank: Ord>(
     downloads: &mut Vec<&'a mut Download>,
     max_count: usize,
@@ -312,18 +354,32 @@ impl Download {
 
     /// Returns whether the download needs a turn for its first circuit, and has none.
     pub(super) fn is_in_backlog(&self, now: Time, table: &CircuitTable) -> bool {
-        table.has_backlog && self.is_deferrable() && !self.has_turn(now)
+        table.has_backlog && self.is_deferrable() && !self.has_turn(now) && !self.lacks_route()
     }
 
     /// Returns whether the download may search although it is in the backlog.
     pub(super) fn can_search_from_backlog(&self, now: Time) -> bool {
-        self.is_searching()
-            || (self.turn_kind == TurnKind::Search && now < self.turn_end && !self.has_source())
+        self.turn_kind == TurnKind::Search && now < self.turn_end && !self.has_source()
     }
 
-    /// Returns whether its locators have brought no hit yet. It then loads no route.
-    fn is_searching(&self) -> bool {
-        !self.has_source() && self.discovery.has_unanswered_locator()
+    /// Returns whether its locators have brought no hit, or all of its routes are broken. It then
+    /// loads no line, and so searches and retries as without a backlog.
+    fn lacks_route(&self) -> bool {
+        let mut sources = self.circuits.iter().map(|circuit| &circuit.source).chain(&self.sources);
+        match self.has_source() {
+            true => sources.all(|source| source.failure_count > 0 && !source.is_congested),
+            false => self.discovery.has_unanswered_locator(),
+        }
+    }
+
+    /// Returns whether the download waits to retry a route that has just been congested.
+    fn is_congested(&self, now: Time) -> bool {
+        self.last_break == Some(BreakReason::Congested)
+            && self.sources.iter().any(|source| source.is_congested && now < source.retry_at)
+    }
+
+    fn find_chunk_time(&self) -> Option<Time> {
+        (self.received_chunk_count > 0).then_some(self.advanced_at)
     }
 
     /// Returns whether the download waits for a turn. One whose turns bring no chunk waits ever
@@ -331,14 +387,13 @@ impl Download {
     fn is_ready_for_turn(&self, now: Time) -> bool {
         let backoff = TURN_DURATION * ((1 << self.failed_turn_count) - 1);
         self.is_idle(now)
-            && !self.is_searching()
+            && !self.lacks_route()
             && now >= (self.turn_end + backoff).max(self.paused_until)
             && (self.sources.is_empty() || self.sources.iter().any(|it| it.retry_at <= now))
     }
 
-    /// Returns the issue time of the newest source that promises `min_rate`, and no saturated circuit.
+    /// Returns the issue time of the newest source that promises `min_rate`.
     fn find_promising_time(&self, now: Time, min_rate: f64) -> Option<Time> {
-        let min_rate = min_rate.max(RATE_PER_CIRCUIT);
         let promising = self.sources.iter().filter(|it| it.retry_at <= now && it.rate >= min_rate);
         promising.map(|source| source.get_issue_time()).max()
     }
@@ -347,7 +402,7 @@ impl Download {
         let mut controllers = self.circuits.iter().map(|circuit| &circuit.controller);
         let is_measured = controllers.any(|it| it.get_measured_rate().is_some());
         Some(match self.circuits.iter().map(|circuit| circuit.opened_at).min()? {
-            _ if self.is_deferred(now) => Load::Idle,
+            _ if self.is_deferred(now) || self.lacks_route() => Load::Idle,
             _ if is_measured && self.get_delivered_rate() >= 2.0 * RATE_PER_CIRCUIT => Load::Fast,
             opened_at if now - opened_at < TURN_DURATION => Load::Starting,
             _ if self.is_stalled() => Load::Idle,

@@ -23,6 +23,23 @@ const STREAM_RATE_FACTOR: f64 = 1.5;
 /// The rate, in chunks per second, from which a stream defers no download: 4 Mbit/s.
 const AMPLE_STREAM_RATE: f64 = 32.0;
 
+/// The age of a stream's circuit from which its rate is the base of a trial.
+const STREAM_MEASUREMENT_TIME: Duration = Duration::from_secs(4);
+
+/// The time in which the others' pause must raise a stream's rate, and by which factor.
+const STREAM_TRIAL_TIME: Duration = Duration::from_secs(20);
+const MIN_STREAM_GAIN: f64 = 1.5;
+
+/// What is known about whether a stream shares its bottleneck with the other downloads. No mark
+/// shows that, so they pause once for a saturated stream, and go on unless it gains.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Contention {
+    Unknown,
+    Trial { ends_at: Time, base_rate: f32 },
+    Shared,
+    Separate,
+}
+
 /// What the slow downloads give way to.
 #[derive(Clone, Copy)]
 pub(in super::super) enum Precedence {
@@ -51,10 +68,9 @@ pub(in super::super) fn defer_slow_downloads<'a>(
 ) -> Precedence {
     let mut downloads = Vec::from_iter(downloads.filter(|download| download.is_deferrable()));
     let is_overloaded = table.has_backlog || table.deferred_count > 0;
-    // A stream that has become fast by deferring the others must go on deferring them.
-    let max_stream_rate = if is_overloaded { AMPLE_STREAM_RATE } else { MIN_EXTRA_RATE };
-    let stream_rates = downloads.iter().filter_map(|it| it.find_stream_rate(now, is_overloaded));
-    let stream_rate = stream_rates.filter(|&rate| rate < max_stream_rate).reduce(f64::max);
+    let stream_rates =
+        downloads.iter_mut().filter_map(|it| it.update_contention(now, is_overloaded));
+    let stream_rate = stream_rates.reduce(f64::max);
     let precedence = stream_rate.map_or(Precedence::Age, |rate| Precedence::Stream { rate });
     let slow_rate = precedence.get_slow_rate();
 
@@ -101,18 +117,34 @@ impl Download {
         self.circuits.iter().all(|circuit| circuit.controller.is_stalled())
     }
 
-    /// Returns the rate of a stream that other downloads may be keeping from more.
-    ///
-    /// Those do not cause a missing holder or a silent route. If they have overloaded a route, they
-    /// give way before the stream's own circuit has shown that.
-    fn find_stream_rate(&self, now: Time, is_overloaded: bool) -> Option<f64> {
-        let is_shown = self.count_proven_circuits() > 0 && !self.has_new_circuit(now);
+    /// Advances the trial of a stream, and returns its rate if the others are to give way to it.
+    fn update_contention(&mut self, now: Time, is_overloaded: bool) -> Option<f64> {
         let is_congested = self.last_break == Some(BreakReason::Congested);
-        let is_competing = match is_overloaded {
-            true => !self.is_stalled() || is_congested,
-            false => !self.is_stalled() && is_shown,
+        // The others cause neither a missing holder nor a silent route.
+        if !self.is_streamed() || (self.is_stalled() && !is_congested) {
+            return None;
+        }
+        let rate = self.get_delivered_rate();
+        let is_saturated = self.get_attainable_rate() < RATE_PER_CIRCUIT
+            && self.circuits.iter().any(|it| now - it.opened_at >= STREAM_MEASUREMENT_TIME);
+        self.contention = match self.contention {
+            Contention::Unknown if is_overloaded && (is_congested || is_saturated) => {
+                Contention::Trial { ends_at: now + STREAM_TRIAL_TIME, base_rate: rate as f32 }
+            }
+            Contention::Trial { ends_at, base_rate } if now >= ends_at => {
+                match rate > MIN_STREAM_GAIN * f64::from(base_rate) {
+                    true => Contention::Shared,
+                    false => Contention::Separate,
+                }
+            }
+            contention => contention,
         };
-        let min_rate = if is_shown { 0.0 } else { RATE_PER_CIRCUIT };
-        (self.is_streamed() && is_competing).then(|| self.get_delivered_rate().max(min_rate))
+        match self.contention {
+            Contention::Trial { .. } => Some(rate.max(RATE_PER_CIRCUIT)),
+            // A stream that has become fast by deferring the others must go on deferring them.
+            Contention::Shared => (rate < AMPLE_STREAM_RATE).then_some(rate),
+            Contention::Unknown => self.is_slower_than(now, MIN_EXTRA_RATE).then_some(rate),
+            Contention::Separate => None,
+        }
     }
 }

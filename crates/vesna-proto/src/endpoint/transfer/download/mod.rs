@@ -6,6 +6,7 @@ use std::time::Duration;
 use self::batch::Membership;
 use self::batch_member::Borrowing;
 use self::circuit::{Circuit, Reply};
+use self::deferral::Contention;
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
 use self::turns::TurnKind;
@@ -125,6 +126,7 @@ pub(super) struct Download {
     /// The end of the last turn that the download was granted while it was queued.
     turn_end: Time,
     turn_kind: TurnKind,
+    contention: Contention,
     /// The last turns in a row from the backlog that brought no chunk.
     failed_turn_count: u8,
     /// Whether the newest chunk has waited in a queue on its route.
@@ -168,6 +170,7 @@ impl Download {
             deferred_until: Time::ZERO,
             turn_end: Time::ZERO,
             turn_kind: TurnKind::Exemption,
+            contention: Contention::Unknown,
             failed_turn_count: 0,
             was_chunk_queued: false,
             started_at: context.now,
