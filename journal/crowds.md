@@ -20,8 +20,13 @@ reproduced the collapse, and not from a trace of real estimates. It is off by de
 | --- | --- | --- | --- | --- |
 | Real, seeds 1 to 3, on 311cb78 with the rule as a patch | 0.18 / 0.07 | 31,962 | 0.31 / 0.21 | 0 |
 | The same at dilation 2 | 0.31 / 0.16 | 4,109 | 0.34 / 0.24 | 0 |
+| Seeds 1 and 2, with the code as built | 0.23 / 0.07 | 27,888 | 0.32 / 0.23 | 0 |
+| Real, seed 1 once, with the code as built, at dilation 3 and a load average of 13 to 45 | 0.28 / 0.18 | 1,892 | 0.28 / 0.23 | 0 |
 | A star of 120 users, each with three searches a second | 0.22 / 0.12 | 7,561 | 0.29 / 0.17 | 0 |
 | Seeds 1 and 2 with a twentieth of the searches, which do not collapse | 0.31 / 0.22 | 0 | 0.33 / **0.17** | 0 |
+
+Seed 1 has the slowest holder. Two runs in real time at a load average of 70 to 220 delivered nothing, because the harness was 47 and 57 s late.
+`crowd_breaks_no_circuit_at_a_holder_that_overestimates_its_uplink` has 6,000 to 8,500 breaks without the rule.
 
 The last row is a cost. False marks had made downloads try other routes, and so leave a slow one.
 
@@ -80,6 +85,21 @@ and grows by a quarter, or by up to twice at the network's budget of locators. A
 | --- | --- | --- | --- | --- | --- |
 | Before | 2.15 / 0.84 | 2.19 / 1.89 | 2.67 / 1.66 | 2.29 / 1.06 | 24 s |
 | After | 2.59 / 2.25 | 2.83 / 2.46 | 3.31 / 2.82 | 2.86 / 2.32 | 14 s |
+| Before, real | | 2.49 / 1.25 | | | 21 s |
+| After, real | | 2.99 / 2.59 | | | 17 s |
+
+Each real run was made once, at dilation 2, for 105 s after the news, and at a load average of 48 to 122. `listeners_move_to_a_new_holder_that_started_after_them` fails without the hint.
 
 **Why the median misses 3.2.** In those seeds, the crowd's rate levels off at 400, 460 and 550 Mbit/s, 45 to 55 s after the news. The 24,000 Mbit then need 44 to 60 s, and equal shares end
 all downloads together. The first 30 s deliver under a tenth, because a copy takes 10 to 20 s and [only a whole file](../docs/internals/protocol.md#invariants) is served.
+
+## Anonymity
+
+`vesna-sim anonymity --experiment circuits --nodes 1000`, seed 1. The second row also has the changes of other parts up to that time, such as the backlog.
+
+| The guesser that reads everything | Downloaders named, % | Their entry found, % | Sources named, % | Their entry found, % | The fetches' rate |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0 | 47.5 | 0.58 | 51.0 | 5.02 / 0.93 |
+| After | 0 | 46.0 | 0.54 | 41.7 | 5.03 / 0.93 |
+
+That workload has no crowd, so it tests the marks and not the hint. The [threat model](../docs/internals/threat-model.md#what-an-upload-shows) says what both show.

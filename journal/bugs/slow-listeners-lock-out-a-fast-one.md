@@ -22,5 +22,6 @@ fails its trial reports `source_busy` after 6 s instead of at once.
 
 **Anonymity.** A refusal showed that the count was reached. Now it also shows whether the uplink has room, which the marks of hits show anyway.
 
-**Tests.** `slow_listeners_leave_the_rest_of_an_idle_holder_to_a_fast_one` in the simulator, and `surplus_download_is_tried_beside_slow_ones_and_stays_only_if_it_is_fast`.
+**Tests.** On real processes, the original case passed twice; in the first run, the fast listener got 12 MB in 120 s.
+`slow_listeners_leave_the_rest_of_an_idle_holder_to_a_fast_one` in the simulator, and `surplus_download_is_tried_beside_slow_ones_and_stays_only_if_it_is_fast`.
 `admitted_listeners_keep_their_rate_while_a_crowd_waits_for_the_same_line` bounds the cost.
