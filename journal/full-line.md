@@ -73,7 +73,11 @@ Fewer downloads are judged now, since fewer run: 260 to 330 in place of 480 to 5
 
 ## Result
 
-[Performance](../docs/internals/performance.md#a-full-line) has the real processes. Simulated, on seeds 5 to 7:
+[Performance](../docs/internals/performance.md#a-full-line) has the real processes. Before, with 3,000 downloads and one run each, they had 58.6% on the uplink, 32.7% on the downlink and
+55.7% at the holder, and 466 of 509 downloads resumed at the holder. `busy-relay` passed the checker at 46% CPU, except that one node had 53 MB in the profile `release`, against
+55 MB before. Its earlier run was at 98% CPU, so the 77% that resumed there are no baseline.
+
+Simulated, on seeds 5 to 7:
 
 | Slow line | 30 downloads | 300, before | 300 | 3,000, before | 3,000 | 3,000 until 600 s, seed 5 |
 | --- | --- | --- | --- | --- | --- | --- |
