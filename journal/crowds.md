@@ -25,7 +25,8 @@ reproduced the collapse, and not from a trace of real estimates. It is off by de
 | A star of 120 users, each with three searches a second | 0.22 / 0.12 | 7,561 | 0.29 / 0.17 | 0 |
 | Seeds 1 and 2 with a twentieth of the searches, which do not collapse | 0.31 / 0.22 | 0 | 0.33 / **0.17** | 0 |
 
-Seed 1 has the slowest holder. Two runs in real time at a load average of 70 to 220 delivered nothing, because the harness was 47 and 57 s late.
+Seed 1 has the slowest holder. Two runs in real time at a load average of 70 to 220 delivered nothing, with the harness 47 and 57 s late. A third, of seed 2 with the code as built,
+had 0 / 0 and 9,237 breaks at 98% CPU, a load average of 91 to 127 and a harness 7 s late. So that code has no valid run in real time yet.
 `crowd_breaks_no_circuit_at_a_holder_that_overestimates_its_uplink` has 6,000 to 8,500 breaks without the rule.
 
 The last row is a cost. False marks had made downloads try other routes, and so leave a slow one.
