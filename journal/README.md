@@ -67,6 +67,11 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [circuit-count](circuit-count.md) | Up to eight circuits, and a stricter rule for replacing one |
 | [download-priorities](download-priorities.md) | A download's weight falls with the bytes that it has received. |
 | [sharing-a-line](sharing-a-line.md) | Listeners share a holder equally, and a user's fifth slow download is deferred. |
+| [backlog](backlog.md) | Slow downloads that a line cannot afford wait without a circuit, and start in turns. |
+| [full-line](full-line.md) | An overloaded link admits new circuits by a threshold of their own, and sheds none just after an outage. |
+| [crowds](crowds.md) | A full line promises only a fair share, and a source admits by rate. |
+| [evening-median](evening-median.md) | The evening's median is limited by cable relays in transit. No change gained over 3%, so none is shipped. |
+| [throttled-lines](throttled-lines.md) | Slow lines are measured, and TCP is tried beside UDP. |
 | [overloaded-relays](overloaded-relays.md) | A relay sheds whole circuits by a keyed hash of their labels. |
 | [groups](groups.md) | A ticket opens one directory, edition or shard, so its files share a route. |
 | [waiting-downloads](waiting-downloads.md) | A download never gives up, and searches less often as it waits and as the network gets busier. |
@@ -109,6 +114,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [what-is-offered](what-is-offered.md) | **Superseded** by [allow-list](allow-list.md). One function decided by paths. Its rules for symbolic links and unfinished files remain. |
 | [private-by-content](private-by-content.md) | **Superseded** by [allow-list](allow-list.md). Private files were recognized by their content. |
 | [lost-index](lost-index.md) | **Superseded** by [state-database](state-database.md). A second log kept the private files. |
+| [preview-speed](preview-speed.md) | A preview reads tags on several threads. |
 | [tag-isolation](tag-isolation.md) | Tags are read in a child process, with limits on memory and time. |
 
 ## Deposits

@@ -69,7 +69,7 @@ Each opened several routes at once, at the rates of old marks. Their low weights
 Fewer downloads are judged now, since fewer run: 260 to 330 in place of 480 to 530.
 
 **A miss:** with 2,000 downloads of 500 users on 100 Mbit/s, 94.0% of the 1,218 running ones resumed, against 86.2% of 1,351. That queue holds 180 cells, and the link begins to shed
-8 s after the return. The 2,000 circuits of `busy-relay`, on 500 Mbit/s, all resume in the simulator, as 99.95% did before.
+8 s after the return. The 2,000 circuits of `busy-relay`, on 500 Mbit/s, all resume in the simulator, as 99.95% did before. The miss has no test: the network of `full_line.rs` did not show it at that size, with the slow line at the relay or at the holder.
 
 ## Result
 

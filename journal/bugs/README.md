@@ -13,39 +13,32 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [A friend can confirm that a node downloads a file](friend-confirms-a-download.md) | `friend_confirms_that_a_node_downloads_a_file` |
 | [Searches miss files on slow lines](slow-lines-lose-results.md) | `slow_holder_misses_searches_at_the_peak` |
 | [In a busy network, a holder that returned was found after up to 45 minutes](returned-holder-is-found-late.md) | `many_waiting_downloads_find_a_returned_holder_late` |
-| [A policed line moved to TCP that kept failing](policed-line-moves-to-failing-tcp.md) | `trial_of_tcp_interrupts_a_policed_link` |
-| [A holder on a line of 64 kbit/s delivers almost nothing](line-of-64-kbit-delivers-almost-nothing.md) | `line_of_64_kbit_is_overloaded` |
 | [A download of a large batch gets no byte for 30 s](large-batch-waits-without-a-break.md) | `large_batch_from_one_holder_stalls_without_a_break` |
 | [Downloads from a slow holder kept every circuit](slow-holder-blocks-fast-download.md) | `large_batch_from_one_holder_stalls_without_a_break` |
 | [After a restart, a partial download searched last](restart-queues-partial-download-last.md) | `partial_download_waits_behind_thousands_of_partial_ones_after_a_restart` |
-| [A large batch wastes part of a slow downlink](large-batch-wastes-a-slow-downlink.md) | `large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes` |
+| [A large batch wastes part of a slow downlink](large-batch-wastes-a-slow-downlink.md) | `large_batch_on_256_kbit_receives_over_1_15_times_its_bytes` |
 | [A server's private /32 hid its public IPv6 address](private-host-address-hides-public-ipv6.md) | `host_address_hides_public_ipv6_without_a_route_table` |
 | [Unsaved serial numbers locked a node out](unsaved-dial-serials-lock-a-node-out.md) | `second_restore_with_a_clock_inside_the_first_run_is_not_answered` |
 | [A node with a wrong clock finds nothing through an entry that has no other friend](wrong-clock-finds-nothing-through-leaf-entry.md) | `wrong_clock_finds_nothing_through_a_leaf_entry` |
 | [Thousands of downloads exceeded the bound on memory](waiting-downloads-exceed-memory-limit.md) | `pausing_a_long_list_exceeds_the_memory_bound` |
 | [Withdrawing 40,000 files exceeds the memory bound](large-withdrawal-exceeds-memory-bound.md) | `large_withdrawal_exceeds_the_memory_bound` |
 | [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | `continued_searches_exceed_the_memory_bound_of_a_busy_relay` |
-| [A file that has moved to another share is left out](accept-withholds-a-file-that-moved-to-another-share.md) | `accept_withholds_a_file_that_moved_to_another_share` |
 | [`--auto` takes a renamed file or directory for new](auto-accepts-a-renamed-file.md) | `auto_accepts_an_excerpt_of_a_withdrawn_file` |
 | [A catalog omits the second name of a repeated episode](catalog-omits-the-rerun-of-an-episode.md) | `catalog_omits_the_rerun_of_an_episode` |
-| [A removal from a catalog waits for the maintainer's own files](catalog-removal-waits-for-own-files.md) | `kept_withdrawn_file_holds_back_its_catalog`, `removal_from_a_catalog_waits_for_a_missing_file` |
+| [A removal from a catalog waits for the maintainer's own files](catalog-removal-waits-for-own-files.md) | `removal_from_a_catalog_waits_for_the_time_of_a_listed_recording` |
 | [An encrypted disk showed what its owner publishes (fixed but for totals)](encrypted-disk-shows-its-tables.md) | `encrypted_database_shows_its_downloads_and_long_rows` |
 | [A friend that missed the news of a proxy dials directly (partly fixed)](friend-that-missed-a-proxy-dials-directly.md) | `friend_that_was_offline_dials_directly_until_a_beacon` |
-| [A full disk refuses the lower quota that the status advises](full-mirror-disk-refuses-the-lower-quota-that-the-status-advises.md) | `full_mirror_disk_refuses_the_lower_quota_that_the_status_advises` |
-| [A hung disk keeps the wipe from the downloads on other disks](hung-download-stick-keeps-the-wipe-from-other-disks.md) | `hung_download_stick_keeps_the_wipe_from_other_disks` |
 | [A list keeps the former name of a withdrawn file](list-keeps-a-former-name.md) | `collection_names_a_deleted_file_until_a_command` |
-| [A missing episode of one programme takes the link of another offline](missing-episode-holds-back-the-redirect.md) | `withdrawal_takes_a_link_offline_while_a_missing_episode_holds_the_redirect` |
 | [About 2% of new shards get no mirror by weight](new-shard-has-no-mirror.md) | `some_new_shards_have_no_mirror_before_repair` |
-| [After a pause and a resume, a long series completes no episode](pause-stops-a-series-from-completing.md) | `pause_and_resume_stops_a_series_from_completing` |
-| [A pinned file at a former custodian is reported as lost](pinned-file-at-a-former-custodian-is-reported-as-lost.md) | `pinned_file_at_a_former_custodian_is_reported_as_lost` |
 | [A restored node does not know its user's later decisions](restore-lacks-later-decisions.md) | See the file |
-| [A restored custodian resumes a deposit that it had deleted](restore-resumes-a-deleted-deposit.md) | `restore_resumes_a_deposit_that_the_custodian_deleted` |
 | [A restore lists the files of a removal that reached no mirror](restore-undoes-a-removal-that-reached-no-mirror.md) | `restore_undoes_a_removal_that_reached_no_mirror` |
 | [`publish --at` refuses a full date without a confirmed clock](time-needs-an-online-friend.md) | `slow_clock_of_a_sole_friend_delays_an_episode` |
-| [The wipe misses a trashed download after Delete](wipe-misses-a-trashed-download-after-delete.md) | `wipe_misses_a_trashed_download_after_delete` |
 | [A custodian served a hidden file again after a failed write or with an older database](custodian-forgets-a-hiding.md) | See the file |
 | [Download ahead deletes an episode that another player has opened](download-ahead-deletes-an-episode-of-another-player.md) | `episode_that_was_read_without_an_access_time_is_deleted` |
 | [The wipe leaves downloads in the trash](wipe-leaves-downloads-in-the-trash.md) | See the file |
+| [A line that is cut to 64 kbit/s stalls a running transfer](cut-line-stalls-a-running-transfer.md) | `cut_to_64_kbit_stalls_a_running_transfer` |
+| [A full Download ahead gets one new episode a day](full-prefetch-gets-one-episode-a-day.md) | `full_prefetch_gets_one_new_episode_a_day` |
+| [`Sacharow` did not find `Sakharov`](german-spelling-misses-an-english-one.md) | `some_spellings_and_word_forms_are_not_found` |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
@@ -246,6 +239,60 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A withdrawal reaches the custodian only after a large acceptance is indexed](withdrawal-waits-for-a-stored-acceptance.md)
 - [A withdrawn copy on a returning disk was deleted only when the publisher connected](withdrawn-copy-waits-on-returned-disk.md)
 - [A restored catalog kept the name of a file that was renamed before it was shared again](restored-catalog-misses-a-rename.md)
+- [A policed line moved to TCP that kept failing](policed-line-moves-to-failing-tcp.md)
+- [A holder on a line of 64 kbit/s delivered almost nothing](line-of-64-kbit-delivers-almost-nothing.md)
+- [A file that has moved to another share is left out](accept-withholds-a-file-that-moved-to-another-share.md)
+- [A full disk refuses the lower quota that the status advises](full-mirror-disk-refuses-the-lower-quota-that-the-status-advises.md)
+- [A hung disk keeps the wipe from the downloads on other disks](hung-download-stick-keeps-the-wipe-from-other-disks.md)
+- [A missing episode of one programme takes the link of another offline](missing-episode-holds-back-the-redirect.md)
+- [After a restart, or a pause and a resume, a long series completed no episode](pause-stops-a-series-from-completing.md)
+- [A pinned file at a former custodian is reported as lost](pinned-file-at-a-former-custodian-is-reported-as-lost.md)
+- [A restored custodian resumes a deposit that it had deleted](restore-resumes-a-deleted-deposit.md)
+- [The wipe misses a trashed download after Delete](wipe-misses-a-trashed-download-after-delete.md)
+- [A new passphrase undoes a withdrawal that a full disk had refused](added-passphrase-undoes-a-marked-withdrawal.md)
+- [Belarusian dates were read as episode numbers](belarusian-dates-are-episode-numbers.md)
+- [A kept earlier version keeps a name that the user ends later](catalog-keeps-the-old-name-of-a-kept-earlier-version.md)
+- [A collection moved into a directory of the user's](collection-moves-into-an-own-directory.md)
+- [A collection reported its progress dozens of times a second](collection-reports-progress-too-often.md)
+- [One damaged byte in `passphrase.vesna` loses the whole node](damaged-master-key-loses-everything.md)
+- [The disk suite hung until CI's limit](disk-suite-hung-in-bash.md)
+- [Downloads stayed on a slow holder beside a fast one](downloads-stay-on-a-slow-holder.md)
+- [An episode of two programmes was fetched twice](episode-of-two-programmes-is-fetched-twice.md)
+- [Episodes were ordered by the day of the month](episodes-are-ordered-by-the-day-of-the-month.md)
+- [The feed served an episode that `get` had retracted](feed-serves-a-retracted-episode.md)
+- [The first day of a range was not found](first-day-of-a-range-is-not-found.md)
+- [`get` never gave up without an online entry](get-never-gives-up-without-an-entry.md)
+- [An HTTP proxy was reported as not running](http-proxy-is-reported-as-not-running.md)
+- [An invite that was accepted while its inviter was off never connected](invite-accepted-while-the-inviter-is-off.md)
+- [A link failed if it was signed again during its lookup](link-fails-if-signed-during-its-lookup.md)
+- [Friends who had met on a local network forgot their public addresses](local-link-erases-public-addresses.md)
+- [No list arrived over a route with a round trip above 4 s](long-name-is-never-downloaded-over-a-slow-route.md)
+- [A long series on an idle, slow holder was never found](long-series-on-an-idle-slow-holder-is-never-found.md)
+- [A friend who moved during an outage or a suspension was not found](moved-friend-is-lost-in-an-outage.md)
+- [Two messages about being offline misled](offline-messages-mislead.md)
+- [An own export was "signed by an unknown key"](own-export-has-an-unknown-key.md)
+- [The page did not show a new publisher until it was reloaded](page-keeps-the-mark-of-a-publisher.md)
+- [A played recording got nothing beside 200 other downloads](played-recording-starves.md)
+- [The player stayed silent after its network had returned](player-stays-silent-after-a-lost-network.md)
+- [The player took wrong times from the browser](player-takes-a-wrong-duration.md)
+- [Checking and unchecking a scheduled episode in the preview cancels it](preview-cancels-a-scheduled-episode.md)
+- [A redirect made a listener save the programme again](redirect-saves-a-programme-again.md)
+- [After a relay's restart, a full line shed the downloads that it had carried](relay-restart-sheds-downloads.md)
+- [A restart moved a listed episode among the retracted ones](restart-retracts-a-listed-episode.md)
+- [After a restore on the same computer, an invite names the address behind the VPN](restore-forgets-the-interface-of-a-vpn.md)
+- [Thousands of retries took most of a slow line](retries-fill-a-slow-line.md)
+- [A clock that was wrong for the second time reset the quota](second-wrong-clock-resets-the-quota.md)
+- [The unit of a program below an apostrophe was invalid](service-unit-with-an-apostrophe-is-invalid.md)
+- [A provider's shared address was called public](shared-address-is-called-public.md)
+- [Slow listeners locked a fast one out of an idle holder](slow-listeners-lock-out-a-fast-one.md)
+- [A round trip of 2 s to the entry hid a holder's files](slow-proxy-hides-shared-files.md)
+- [A stranger's redirect took the directory of a verified programme](stranger-redirect-takes-a-directory.md)
+- [Two copies of a friend used up the monthly quota](two-copies-of-a-friend-use-up-the-quota.md)
+- [UPnP asked only the first connection of a router](upnp-asks-only-the-first-connection.md)
+- [A weak relay passed no search over a link with a round trip of 1.3 s](weak-relay-behind-a-slow-link-passes-no-search.md)
+- [After a restart, the withdrawal of a renamed directory leaves its pinned file public](withdrawal-misses-a-pinned-file-after-a-rename-and-a-restart.md)
+- [The withdrawal of a new directory hides an unrelated pinned file](withdrawal-of-a-renamed-new-directory-hides-unrelated-pinned-files.md)
+- [A writer in a container was taken for the writer of another file](writer-in-another-mount-namespace.md)
 
 ## Ended in 0.3.0
 

@@ -15,3 +15,5 @@ The members of a collection or a shard [take turns on one route](../groups.md), 
 they finish one after another, and the line carries fewer errors.
 
 **Test.** `known_issue_large_batch_from_one_holder_stalls_without_a_break`.
+
+**A [backlog](../backlog.md#cost)** makes this begin at 17 downloads on a slow line, and at 9 beside a slow stream. The old bug, in which no file completed, was worse.

@@ -22,3 +22,6 @@ the verified bytes, searches included, on 60 seeds. Downloads that share no rout
 [stalls without a report](slow-holder-blocks-fast-download.md).
 
 **Test,** expected to fail: `known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes`.
+
+**With a [backlog](../backlog.md),** that test passes, as `large_batch_on_a_slow_downlink_receives_at_most_1_25_times_its_bytes`. Lines from 1 Mbit/s receive 1.11 times, and 256 kbit/s still 1.2:
+`known_issue_large_batch_on_256_kbit_receives_over_1_15_times_its_bytes`. Nothing was tried for a holder whose only friend is the user. Its cells must pass its entry, which is that user's relay.

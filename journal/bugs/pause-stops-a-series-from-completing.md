@@ -1,15 +1,14 @@
-# After a pause and a resume, a long series completes no episode (open)
+# After a restart, or a pause and a resume, a long series completed no episode
 
-**Found by** an independent test of the core.
+**Found by** independent tests of the core.
 
-**Symptom.** 300 episodes of 3 MB from a holder of 1,000 kbit/s are paused for 2 s. In the next 180 s none completes, about 250 are `congested`, the node floods about 900 locators, and it receives 1.56 times
-the verified bytes. Without the pause, four complete, with 2 locators and 1.10 times. **Download all** 640 s after the search did the same in one run.
+**Symptom.** 300 episodes from a holder of 1,000 kbit/s were paused for 2 s, or their node was restarted. In the next minutes none completed, about 250 were `congested`, the node flooded about 1,000 locators,
+and it received 1.5 times the verified bytes.
 
-**Cause.** A pause removes a download from its batch, and the last member removes the batch with its routes. Only a cached hit of a search joins a batch, so each resumed episode floods its own locator and
-opens its own circuit. A restart leads to the same state, but storing the batch on disk would not fix this case.
+**Cause.** Only a cached hit of a search joined a batch, so each resumed episode flooded its own locator and opened its own circuit. Unrelated downloads then overloaded the holder.
 
-**Fix.** None was attempted.
+**Fix.** Downloads that the line cannot afford wait in a [backlog](../backlog.md), which alone ends the symptom. And each request stores a number for its search and directory, by which it joins a batch again.
 
-**Cost.** None.
+**Cost.** One number in each request. It has a random key, since a search's ID repeats after a restart.
 
-**Test.** `tests/known-issues/pause_and_resume_stops_a_series_from_completing.py`, expected to fail.
+**Tests.** `series_from_a_search_needs_few_locators_after_a_restart`, which had 200 locators for 200 files, and `slow_line_carries_verified_bytes_under_any_number_of_downloads`.
