@@ -55,6 +55,14 @@ All seven were regressions of the first version, on real nodes. Its own tests ha
 | Playing stopped the downloads from another holder. | A stream below 4 Mbit/s gains from a pause. | A trial of 20 s measures that. |
 | `disk_full` stayed for minutes. | Each download soon writes again. | Another download's chunk clears it. This has no test. |
 
+A second test confirmed those seven, and broke the trial:
+
+| Symptom | Now |
+| --- | --- |
+| After a trial that a relay's restart had spoilt, or one against another holder's downloads, a stream had 49 to 83 kbit/s for good. | A silent route voids a trial, and a slow stream gets another. |
+| The next episode started after 21 to 28 s, since all others reopened between two streams. | The stream's count of 8 holds for a minute more. This has no test. |
+| A stream that had gained stopped an idle holder's downloads too. | It defers only those below 70% of its peak rate. A slower holder's still wait. |
+
 The tests are in `tools/vesna-sim/tests/promises/backlog.rs`.
 
 ## Cost

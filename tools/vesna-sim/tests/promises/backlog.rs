@@ -408,3 +408,30 @@ fn backlog_goes_on_within_10_s_of_its_entrys_return() {
         });
     }
 }
+
+#[test]
+fn played_recording_regains_its_precedence_after_a_trial_that_showed_nothing() {
+    for is_relay_restarted in [true, false] {
+        check_seeds(3, |rng| {
+            let groups = [(8, 5_000_000, &[FAST_HOLDER][..]), (9, 20_000_000, &[SLOW_HOLDER])];
+            let mut scenario = build_line(rng, (Bottleneck::Holder, 400.0), &groups);
+            scenario.lines[FAST_HOLDER as usize].up_kbit = 800.0;
+            let mut backlog = Backlog::start(rng, &scenario, 0);
+            backlog.start_downloads(if is_relay_restarted { 8..16 } else { 0..8 });
+            backlog.network.run_for(to_duration(20.0));
+            backlog.start_stream(16);
+            backlog.network.run_for(to_duration(15.0));
+            if is_relay_restarted {
+                backlog.network.node_mut(2).kill();
+                backlog.network.run_for(to_duration(16.0));
+                backlog.network.node_mut(2).start();
+            } else {
+                backlog.network.run_for(to_duration(30.0));
+                backlog.start_downloads(8..16);
+            }
+            backlog.network.run_for(to_duration(40.0));
+            let verified_kbit = backlog.measure(16..17, 50.0).verified_kbit;
+            assert!(verified_kbit >= 128.0, "{verified_kbit}, restart: {is_relay_restarted}");
+        });
+    }
+}

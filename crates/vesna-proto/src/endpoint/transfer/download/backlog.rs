@@ -22,6 +22,9 @@ use crate::{BreakReason, Time};
 const MIN_AFFORDABLE_COUNT: f64 = 16.0;
 const MIN_AFFORDABLE_COUNT_BESIDE_STREAM: f64 = 8.0;
 
+/// For this long after a stream, the next episode must not meet all others starting at once.
+const STREAM_LINGER_TIME: Duration = Duration::from_secs(60);
+
 /// The deferred downloads that take a fifth of one chunk per second.
 const AFFORDABLE_COUNT_PER_RATE: f64 = 3.0;
 
@@ -68,6 +71,8 @@ pub(crate) struct Backlog {
     state: Option<Windows>,
     /// What the slow downloads have lately received together, in chunks per second.
     capacity: f64,
+    /// Until when the line is kept for a stream.
+    stream_until: Time,
 }
 
 /// How many further turns the outcomes of the last ones have earned.
@@ -110,6 +115,9 @@ impl Backlog {
 
     /// Begins or ends the backlog, given all of the user's `downloads`.
     fn update_state(&mut self, now: Time, downloads: &[&mut Download], is_stream_first: bool) {
+        if is_stream_first {
+            self.stream_until = now + STREAM_LINGER_TIME;
+        }
         let sum_rates = |is_counted: fn(Load) -> bool| -> f64 {
             let counted = downloads.iter().filter(|it| it.get_load(now).is_some_and(is_counted));
             counted.map(|it| it.get_delivered_rate().min(MAX_COUNTED_RATE)).sum()
@@ -122,7 +130,7 @@ impl Backlog {
             self.capacity = rate.max(self.capacity * CAPACITY_RETENTION);
         }
         let demand_count = count(&|it| !it.lacks_route() && it.get_load(now) != Some(Load::Fast));
-        let (min_count, count_per_rate) = match is_stream_first {
+        let (min_count, count_per_rate) = match now < self.stream_until {
             true => (MIN_AFFORDABLE_COUNT_BESIDE_STREAM, 0.0),
             false => (MIN_AFFORDABLE_COUNT, AFFORDABLE_COUNT_PER_RATE),
         };
@@ -279,11 +287,13 @@ pub(in super::super) fn serve_backlog<'a>(
     }
 
     // Marks are coarse and may be old, so a download that has had no circuit is tried in any case.
+    // That would halve a stream's rate, so beside one it applies only to new requests.
     let free_count = (1 + windows.start_count).saturating_sub(probe_count);
     let probed = take_least(&mut waiting, free_count, |it| {
         let promising_time = it.find_promising_time(now, slow_rate.max(RATE_PER_CIRCUIT));
-        let is_candidate = promising_time.is_some() || (it.is_new() && it.has_source());
         let is_new = now - it.started_at < NEW_DOWNLOAD_AGE;
+        let is_untried = it.is_new() && it.has_source() && (is_new || !is_stream_first);
+        let is_candidate = promising_time.is_some() || is_untried;
         (is_candidate && !windows.is_probe_delayed(now, it)).then_some(Reverse((
             is_new,
             promising_time,

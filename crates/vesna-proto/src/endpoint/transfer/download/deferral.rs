@@ -20,6 +20,10 @@ const PAUSE: Duration = Duration::from_secs(15);
 /// the error of both measurements.
 const STREAM_RATE_FACTOR: f64 = 1.5;
 
+/// A download that shares a stream's bottleneck gets at most half of what the stream has alone. This
+/// share of that leaves the same room for error.
+const SHARED_RATE_SHARE: f64 = 0.7;
+
 /// The rate, in chunks per second, from which a stream defers no download: 4 Mbit/s.
 const AMPLE_STREAM_RATE: f64 = 32.0;
 
@@ -31,12 +35,12 @@ const STREAM_TRIAL_TIME: Duration = Duration::from_secs(20);
 const MIN_STREAM_GAIN: f64 = 1.5;
 
 /// What is known about whether a stream shares its bottleneck with the other downloads. No mark
-/// shows that, so they pause once for a saturated stream, and go on unless it gains.
+/// shows that, so they pause for a stream below 1 Mbit/s, and go on unless it gains.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Contention {
     Unknown,
     Trial { ends_at: Time, base_rate: f32 },
-    Shared,
+    Shared { peak_rate: f32 },
     Separate,
 }
 
@@ -45,8 +49,8 @@ pub(super) enum Contention {
 pub(in super::super) enum Precedence {
     /// The oldest of them.
     Age,
-    /// A stream with `rate`, in chunks per second.
-    Stream { rate: f64 },
+    /// A stream, whose bottleneck those below `slow_rate` may share. That is in chunks per second.
+    Stream { slow_rate: f64 },
 }
 
 impl Precedence {
@@ -54,7 +58,7 @@ impl Precedence {
     pub(super) fn get_slow_rate(self) -> f64 {
         match self {
             Self::Age => MIN_EXTRA_RATE,
-            Self::Stream { rate } => MIN_EXTRA_RATE.max(STREAM_RATE_FACTOR * rate),
+            Self::Stream { slow_rate } => MIN_EXTRA_RATE.max(slow_rate),
         }
     }
 }
@@ -68,17 +72,18 @@ pub(in super::super) fn defer_slow_downloads<'a>(
 ) -> Precedence {
     let mut downloads = Vec::from_iter(downloads.filter(|download| download.is_deferrable()));
     let is_overloaded = table.has_backlog || table.deferred_count > 0;
-    let stream_rates =
-        downloads.iter_mut().filter_map(|it| it.update_contention(now, is_overloaded));
-    let stream_rate = stream_rates.reduce(f64::max);
-    let precedence = stream_rate.map_or(Precedence::Age, |rate| Precedence::Stream { rate });
+    let slow_rates = downloads.iter_mut().filter_map(|it| it.update_contention(now, is_overloaded));
+    let stream_slow_rate = slow_rates.reduce(f64::max);
+    let precedence =
+        stream_slow_rate.map_or(Precedence::Age, |slow_rate| Precedence::Stream { slow_rate });
     let slow_rate = precedence.get_slow_rate();
 
     downloads.sort_by_key(|download| download.serial);
     let mut running_count = 0;
     for download in downloads.iter_mut().filter(|download| download.is_slower_than(now, slow_rate))
     {
-        if download.is_streamed() || (running_count < MAX_SLOW_COUNT && stream_rate.is_none()) {
+        if download.is_streamed() || (running_count < MAX_SLOW_COUNT && stream_slow_rate.is_none())
+        {
             // A download whose requests have timed out uses no capacity, and so defers no other.
             running_count += usize::from(!download.is_stalled());
             download.end_deferral(now);
@@ -117,34 +122,45 @@ impl Download {
         self.circuits.iter().all(|circuit| circuit.controller.is_stalled())
     }
 
-    /// Advances the trial of a stream, and returns its rate if the others are to give way to it.
+    /// Advances the trial of a stream, and returns the rate below which others give way to it.
     fn update_contention(&mut self, now: Time, is_overloaded: bool) -> Option<f64> {
         let is_congested = self.last_break == Some(BreakReason::Congested);
         // The others cause neither a missing holder nor a silent route.
         if !self.is_streamed() || (self.is_stalled() && !is_congested) {
+            if matches!(self.contention, Contention::Trial { .. }) {
+                self.contention = Contention::Unknown;
+            }
             return None;
         }
-        let rate = self.get_delivered_rate();
-        let is_saturated = self.get_attainable_rate() < RATE_PER_CIRCUIT
+        let (rate, attainable_rate) = (self.get_delivered_rate(), self.get_attainable_rate());
+        let is_slow = self.is_slower_than(now, MIN_EXTRA_RATE);
+        let is_limited = attainable_rate < 2.0 * RATE_PER_CIRCUIT
             && self.circuits.iter().any(|it| now - it.opened_at >= STREAM_MEASUREMENT_TIME);
+        let trial = Contention::Trial {
+            ends_at: now + STREAM_TRIAL_TIME,
+            base_rate: attainable_rate as f32,
+        };
         self.contention = match self.contention {
-            Contention::Unknown if is_overloaded && (is_congested || is_saturated) => {
-                Contention::Trial { ends_at: now + STREAM_TRIAL_TIME, base_rate: rate as f32 }
-            }
+            Contention::Unknown if is_overloaded && (is_congested || is_limited) => trial,
+            // Other downloads may have started since. A slow stream defers them in any case.
+            Contention::Separate if is_overloaded && (is_congested || is_slow) => trial,
             Contention::Trial { ends_at, base_rate } if now >= ends_at => {
                 match rate > MIN_STREAM_GAIN * f64::from(base_rate) {
-                    true => Contention::Shared,
+                    true => Contention::Shared { peak_rate: rate as f32 },
                     false => Contention::Separate,
                 }
+            }
+            Contention::Shared { peak_rate } => {
+                Contention::Shared { peak_rate: peak_rate.max(rate as f32) }
             }
             contention => contention,
         };
         match self.contention {
-            Contention::Trial { .. } => Some(rate.max(RATE_PER_CIRCUIT)),
+            Contention::Trial { .. } => Some(STREAM_RATE_FACTOR * rate.max(RATE_PER_CIRCUIT)),
             // A stream that has become fast by deferring the others must go on deferring them.
-            Contention::Shared => (rate < AMPLE_STREAM_RATE).then_some(rate),
-            Contention::Unknown => self.is_slower_than(now, MIN_EXTRA_RATE).then_some(rate),
-            Contention::Separate => None,
+            Contention::Shared { peak_rate } => (rate < AMPLE_STREAM_RATE)
+                .then_some(SHARED_RATE_SHARE * f64::from(peak_rate).min(AMPLE_STREAM_RATE)),
+            Contention::Unknown | Contention::Separate => is_slow.then_some(MIN_EXTRA_RATE),
         }
     }
 }
