@@ -65,7 +65,7 @@ impl Library {
     }
 
     /// A former share stands for each share, for a `root` that is in none, and for each directory
-    /// with its name.
+    /// with its name. One that is still shared at its own path stands for no other inner share.
     fn restrict_root(
         &self,
         root: &Path,
@@ -89,8 +89,11 @@ impl Library {
             !has_entry && rules.get_share(path).is_none()
         };
         // A share that has kept its path is not another one that has moved.
-        let may_have_moved = |path: &Path| {
-            (path == share_root || rules.get_share(path).is_some())
+        let is_still_shared = |former_root: &Path| is_in_share(former_root) && former_root.is_dir();
+        let may_have_moved = |path: &Path, former_root: &Path| {
+            (path == share_root
+                || (rules.get_share(path).is_some()
+                    && !(path.parent().is_some_and(is_in_share) && is_still_shared(former_root))))
                 && former_roots.iter().all(|(former_root, ())| former_root != path)
         };
         let (mut withdrawn_paths, mut unnamed_paths) =
@@ -105,7 +108,8 @@ impl Library {
             for (former_root, ()) in former_roots {
                 let is_anchor = |anchor: &&Path| {
                     anchor != former_root
-                        && (may_have_moved(anchor) || anchor.file_name() == former_root.file_name())
+                        && (may_have_moved(anchor, former_root)
+                            || anchor.file_name() == former_root.file_name())
                 };
                 for anchor in path.ancestors().filter(is_anchor) {
                     let relative_path = path.strip_prefix(anchor).unwrap_or(path);

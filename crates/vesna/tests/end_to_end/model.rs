@@ -83,7 +83,7 @@ fn search_recordings(node: &TestNode) -> Option<BTreeMap<String, String>> {
 }
 
 /// Restores `node` from a new backup, and updates the `options` with which it starts.
-fn replace_by_backup(node: &mut TestNode, options: &mut &[&str]) {
+pub(crate) fn replace_by_backup(node: &mut TestNode, options: &mut &[&str]) {
     node.write_file("passphrase.txt", b"five words for a test");
     let export = ["backup", "export", "backup", "--backup-passphrase-file", "passphrase.txt"];
     node.expect_success(&[&export, *options].concat());

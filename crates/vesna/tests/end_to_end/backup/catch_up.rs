@@ -193,3 +193,27 @@ fn acceptance_keeps_a_withdrawn_directory_below_an_inner_share_with_another_path
         assert!(files.iter().all(|file| file["name"] == "public.mp3"), "{root}: {files:?}");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn inner_share_inherits_no_withdrawal_from_a_share_that_has_kept_its_path() {
+    let mut node = TestNode::start();
+    for path in ["radio/01.mp3", "inbox/02.mp3"] {
+        node.write_file(path, path.as_bytes());
+        node.expect_success(&["share", "add", path.split_once('/').unwrap().0, "--exclude", path]);
+    }
+    crate::model::replace_by_backup(&mut node, &mut &[][..]);
+    node.write_file("radio/voices/03.mp3", b"first");
+    for root in ["radio", "inbox", "radio/voices"] {
+        node.expect_success(&["share", "add", root]);
+    }
+    let expected_paths = ["radio/voices/01.mp3", "radio/voices/02.mp3", "radio/voices/03.mp3"];
+    expected_paths[..2].iter().for_each(|path| node.write_file(path, path.as_bytes()));
+    node.expect_success(&["share", "accept", "radio"]);
+    let files = node.query_json(&["share", "files"]);
+    let mut paths = Vec::from_iter(
+        files.iter().map(|file| std::path::PathBuf::from(file["path"].as_str().unwrap())),
+    );
+    paths.sort_unstable();
+    assert_eq!(paths, expected_paths.map(|path| node.resolve_path(path)));
+}
