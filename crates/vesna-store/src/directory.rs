@@ -46,7 +46,7 @@ pub use self::passphrase::{
 };
 pub(crate) use self::passphrase::{SealedMasterKey, has_outdated_master_key, lock_passphrase};
 pub use self::reader::StateReader;
-pub use self::replacement::{Replacement, finish_replacement, has_unfinished_replacement};
+pub use self::replacement::{Replacement, finish_replacement};
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::temporary::create_recorded_file;
 pub(crate) use self::wipe::delete_state;
@@ -282,6 +282,11 @@ fn claim_empty_directory(path: &Path, lock_file: &LockFile) -> Result<(), Error>
     }
     platform::build_private_options().open(&marker_path).add_context("create", path)?;
     lock_file.clear_wipe_mark().add_context("create", path)
+}
+
+/// Returns whether `path` has a committed state that is not in place yet.
+pub fn has_unfinished_replacement(path: &Path) -> bool {
+    build_file_path(path, staging::STAGED).is_dir()
 }
 
 /// Returns whether the directory at `path` has an identity, also one that a restore has committed and

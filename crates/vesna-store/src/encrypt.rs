@@ -289,6 +289,32 @@ mod tests {
     }
 
     #[test]
+    fn replacement_keeps_the_passphrase_locked() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::create(root.path(), Some("first")).unwrap();
+        directory.save(IDENTITY, &1).unwrap();
+        let _lock_file = lock_passphrase(root.path()).unwrap();
+        replace_master_key(&directory, "first").unwrap();
+        let second_file = File::create(directory.get_file_path("passphrase.lock")).unwrap();
+        assert!(matches!(second_file.try_lock(), Err(fs::TryLockError::WouldBlock)));
+    }
+
+    #[test]
+    fn passphrase_does_not_change_until_a_committed_copy_is_in_place() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::create(root.path(), Some("first")).unwrap();
+        directory.save(IDENTITY, &1).unwrap();
+        stage_copy(&directory, "first").unwrap();
+        drop(directory);
+        let result = crate::change_passphrase(root.path(), "first", "second");
+        assert!(matches!(result, Err(Error::Locked { .. })), "{result:?}");
+        crate::finish_replacement(root.path()).unwrap();
+        crate::change_passphrase(root.path(), "first", "second").unwrap();
+        let directory = DataDirectory::open(root.path(), Some("second")).unwrap();
+        assert_eq!(directory.load(IDENTITY).unwrap(), Some(1));
+    }
+
+    #[test]
     #[cfg(target_os = "linux")]
     fn sparse_file_needs_its_whole_length_on_another_disk() -> io::Result<()> {
         let (source, target) = (tempfile::tempdir_in("/dev/shm")?, tempfile::tempdir()?);

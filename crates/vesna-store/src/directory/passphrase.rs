@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
 use super::{
-    DataDirectory, PASSPHRASE, build_file_path, build_marker_path, read_file, replace_file_with,
+    DataDirectory, PASSPHRASE, build_file_path, build_marker_path, has_unfinished_replacement,
+    read_file, replace_file_with,
 };
 use crate::atomic_file::overwrite_file;
 use crate::cipher::Cipher;
@@ -20,7 +21,7 @@ use crate::file_format::Format;
 use crate::{Error, platform};
 
 /// The name of an empty file that is locked while the passphrase is changed.
-const PASSPHRASE_LOCK: &str = "passphrase.lock";
+pub(super) const PASSPHRASE_LOCK: &str = "passphrase.lock";
 
 /// The name of the second file with the master key.
 pub(super) const PASSPHRASE_COPY: &str = "passphrase.copy";
@@ -78,6 +79,10 @@ fn compute_key_digest(cipher: &Cipher) -> Option<blake3::Hash> {
 /// key stays until [`crate::renew_master_key`].
 pub fn change_passphrase(path: &Path, current: &str, new: &str) -> Result<(), Error> {
     let _lock_file = lock_passphrase(path)?;
+    // The master key in `path` may be that of the replaced state.
+    if has_unfinished_replacement(path) {
+        return Err(Error::Locked { path: path.to_owned() });
+    }
     let cipher = unlock(path, Some(current))?;
     if new.is_empty() {
         return Err(Error::EmptyPassphrase);

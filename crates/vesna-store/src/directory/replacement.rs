@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 
 use super::lock::LockFile;
 use super::staging::{self, STAGED, STAGING};
-use super::{DataDirectory, WipeMarkers, build_file_path, claim_empty_directory, is_initialized};
+use super::{
+    DataDirectory, WipeMarkers, build_file_path, claim_empty_directory, has_passphrase,
+    has_unfinished_replacement, is_initialized, lock_passphrase,
+};
 use crate::cipher::Cipher;
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -66,6 +69,8 @@ impl Replacement {
         if self.current.has_wipe_mark() {
             return Err(Error::NotInitialized { path: path.to_owned() });
         }
+        // A concurrent change of the passphrase would write the replaced master key over the new one.
+        let _lock_file = has_passphrase(path).then(|| lock_passphrase(path)).transpose()?;
         let [staging, staged] = [STAGING, STAGED].map(|name| build_file_path(path, name));
         fs::rename(&staging, &staged)
             .and_then(|()| platform::sync_parent(&staged))
@@ -80,11 +85,6 @@ impl Drop for Replacement {
         // After a failure, the next process that locks the directory tries again.
         let _ = fs::remove_dir_all(self.current.get_file_path(STAGING));
     }
-}
-
-/// Returns whether `path` has a committed state that is not in place yet.
-pub fn has_unfinished_replacement(path: &Path) -> bool {
-    build_file_path(path, STAGED).is_dir()
 }
 
 /// Puts in place the state that an interrupted process has committed in `path`. Until then, the

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use super::passphrase::PASSPHRASE_LOCK;
 use super::{
     DEPOSIT_DIRECTORY, DataDirectory, EXTENSION, LOCK_FILE, PARTIAL_DIRECTORY, PASSPHRASE,
     TREE_DIRECTORY, build_file_path, delete_content_files, list_content_files, list_files,
@@ -48,7 +49,7 @@ pub(crate) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
         if let Some(staged_path) = list_retained_directories(&staged)?.pop() {
             retain_files(directory, &staged_path)?;
         }
-        for path in list_files(directory)? {
+        for path in list_replaced_files(directory)? {
             let file = File::options().write(true).open(&path);
             file.and_then(overwrite_file).add_context("overwrite", &path)?;
             if !staged.join(path.file_name().unwrap_or_default()).exists() {
@@ -86,12 +87,20 @@ pub(crate) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
     Ok(())
 }
 
+/// Returns the node's files in `directory` except [`PASSPHRASE_LOCK`]. If that were unlinked while it
+/// is locked, a second process would create and lock another file of that name.
+fn list_replaced_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
+    let mut paths = list_files(directory)?;
+    paths.retain(|path| *path != build_file_path(directory, PASSPHRASE_LOCK));
+    Ok(paths)
+}
+
 /// Moves the node's files in `directory`, and those in `staged_path`, to the subdirectory of
 /// `directory` that has the name of `staged_path`.
 fn retain_files(directory: &Path, staged_path: &Path) -> Result<(), Error> {
     let target = directory.join(staged_path.file_name().unwrap_or_default());
     platform::create_durable_directory(&target).add_context("create", &target)?;
-    for path in list_files(directory)?.into_iter().chain(list_entries(staged_path)?) {
+    for path in list_replaced_files(directory)?.into_iter().chain(list_entries(staged_path)?) {
         let name = path.file_name().unwrap_or_default();
         fs::rename(&path, target.join(name)).add_context("rename", &path)?;
     }
