@@ -119,7 +119,7 @@ impl DownloadDriver {
             },
             is_key_retired,
             followed_link: followed_link.map(|link| link.to_string()),
-            redirected_links: self.find_redirected_collections(read, opens_edition),
+            redirected_links: self.find_redirected_collections(context, read, opens_edition),
             vacant_directory: read.vacant_directory.clone(),
             found_directory,
         }
@@ -127,17 +127,24 @@ impl DownloadDriver {
 
     /// Returns the collections under other keys whose links satisfy `opens_edition`, and those links.
     /// The link of a collection is the one by which it was first requested, or else that of its key.
+    /// Anyone can redirect a link to a known publisher's key, so that publisher's collection follows
+    /// no stranger's link.
     fn find_redirected_collections(
         &self,
+        context: &Context,
         read: &ReadCollection,
         opens_edition: impl Fn(&StableLink) -> bool,
     ) -> BTreeMap<u64, String> {
+        let library = context.protocol.storage().library();
         let redirected =
             self.machine.iter_namesakes(&read.listing).filter_map(|(id, key, text)| {
-                let link = match text {
-                    Some(text) => text.parse().and_then(Link::into_stable).ok()?,
-                    None => StableLink::new(PublisherKey::from_stored(key)?, &read.listing.title),
-                };
+                let key = PublisherKey::from_stored(key)?;
+                let requested_link = text.map(|text| text.parse().and_then(Link::into_stable));
+                let link = requested_link.transpose().ok()?.filter(|link| {
+                    library.publishers().find_name(&link.key).is_some()
+                        || library.find_publisher_name(key).is_none()
+                });
+                let link = link.unwrap_or_else(|| StableLink::new(key, &read.listing.title));
                 opens_edition(&link).then(|| (id, link.to_string()))
             });
         redirected.collect()

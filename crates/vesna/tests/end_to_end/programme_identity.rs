@@ -109,6 +109,22 @@ fn stranger_who_redirects_to_a_publisher_and_away_again_retracts_none_of_its_epi
 }
 
 #[test]
+fn stranger_redirect_retracts_no_verified_episode_that_was_fetched_by_its_hash_link() {
+    let [publisher, listener, stranger, accomplice] = &start_line();
+    let key = publish_episode(publisher, "1.mp3")["publisher_key"].as_str().unwrap().to_owned();
+    let forged = publish_episode(accomplice, "forged.mp3");
+    let link = editions::get_stable_link(&publish_episode(stranger, "other.mp3"));
+    listener.expect_success(&["publisher", "add", "Radio", &key]);
+    stranger.expect_success(&["publisher", "redirect", &key]);
+    listener.expect_success(&["get", &link]);
+    let edition = publish_episode(publisher, "2.mp3");
+    listener.expect_success(&["get", edition["link"].as_str().unwrap()]);
+    stranger.expect_success(&["publisher", "redirect", forged["publisher_key"].as_str().unwrap()]);
+    listener.expect_success(&["get", &link]);
+    assert_eq!(list_names(listener, "Эфир"), ["1.mp3", "2.mp3"]);
+}
+
+#[test]
 fn restart_keeps_the_intact_copy_of_an_edited_episode() {
     let [mut listener, publisher] = fetch_first_edition(&FIRST_EDITION[..2]);
     listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"take 1, retagged");
