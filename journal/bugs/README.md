@@ -181,6 +181,8 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [The page recorded a backup that the browser had not saved](page-confirms-an-unsaved-backup.md)
 - [The page preselects a file that the user has left out](page-preselects-a-private-file.md)
 - [The page's wipe fails during a preview](page-wipe-fails-during-a-preview.md)
+- [A change of the passphrase during the renewal of the master key destroyed the node](passphrase-change-during-the-key-renewal.md)
+- [A change of the passphrase stopped the node, and reported only a failure](passphrase-change-stops-the-node.md)
 - [A new passphrase during a preview stops the node](passphrase-during-a-preview-stops-the-node.md)
 - [A new passphrase left plaintext on an absent disk](passphrase-leaves-plaintext-on-an-absent-disk.md)
 - [A space after a passphrase locked the backup](passphrase-with-a-trailing-space.md)
@@ -286,6 +288,7 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A provider's shared address was called public](shared-address-is-called-public.md)
 - [Slow listeners locked a fast one out of an idle holder](slow-listeners-lock-out-a-fast-one.md)
 - [A round trip of 2 s to the entry hid a holder's files](slow-proxy-hides-shared-files.md)
+- [A stranger's redirect retracted a verified programme that was fetched by its hash link](stranger-redirect-retracts-a-hash-link.md)
 - [A stranger's redirect took the directory of a verified programme](stranger-redirect-takes-a-directory.md)
 - [Two copies of a friend used up the monthly quota](two-copies-of-a-friend-use-up-the-quota.md)
 - [UPnP asked only the first connection of a router](upnp-asks-only-the-first-connection.md)

@@ -8,7 +8,7 @@ use vesna_link::{Identity, Socket, UdpTcpSocket};
 use vesna_store::{DataDirectory, EventQueue, PassphraseVerifier, StateReader};
 
 use crate::channel::create_reply;
-use crate::command::CommandSender;
+use crate::command::{Command, CommandSender};
 use crate::context::create_rng;
 use crate::error::system::SystemError;
 use crate::event_loop::EventLoop;
@@ -74,6 +74,18 @@ impl Node {
         let socket = UdpTcpSocket::bind(config.listen)
             .map_err(|error| SystemError::from_bind_failure(config.listen, error))?;
         Self::spawn_loop(directory, config, socket)
+    }
+
+    /// Fails if [`Self::start`] would refuse the address or the download directory in `config` once
+    /// the node of `handle` has stopped. It blocks.
+    pub fn check_restart(handle: &Handle, config: &Config) -> Result<(), Error> {
+        let mut listen = config.listen;
+        // The running node holds the port.
+        listen.set_port(0);
+        check_listen_address(listen)?;
+        let directory =
+            handle.call(Command::Friends, |_, context| Ok(context.documents.directory.clone()));
+        check_download_directory(&directory.wait()?, config)
     }
 
     /// Like [`Self::start`], for a node that has stopped since it gave out `reader`.
@@ -170,11 +182,16 @@ fn open_directories(
     if let Some(passphrase) = passphrase {
         directory = vesna_store::renew_master_key(directory, passphrase)?;
     }
+    check_download_directory(&directory, config)?;
+    Ok(directory)
+}
+
+fn check_download_directory(directory: &DataDirectory, config: &Config) -> Result<(), Error> {
     // A directory that is absent may be on a disk that is attached later.
     if config.download_directory.exists() {
-        vesna_store::check_download_directory(&directory, &config.download_directory)?;
+        vesna_store::check_download_directory(directory, &config.download_directory)?;
     }
-    Ok(directory)
+    Ok(())
 }
 
 /// Raises the soft limit, which is 256 on macOS and too low for many links on TCP.

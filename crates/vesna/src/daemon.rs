@@ -81,6 +81,7 @@ async fn serve_until_stopped(server: &Server, mut node: Node) -> Result<()> {
         };
         match outcome.context("cannot serve the API")? {
             ServeOutcome::Replaced(successor) => node = successor,
+            ServeOutcome::RestartFailed(error) => return Err(error.into()),
             ServeOutcome::Stopped => return Ok(node.join()?),
             ServeOutcome::Wiped => {
                 // Dropping it would wait for a thread that may hang.

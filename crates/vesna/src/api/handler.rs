@@ -34,6 +34,8 @@ pub(super) struct AppState {
     pub(super) wipe_stage: tokio::sync::watch::Sender<WipeStage>,
     /// The node that takes over after a request has stopped `node`.
     pub(super) successor: tokio::sync::Mutex<Option<Node>>,
+    /// Why `successor` has not started, although a request has stopped `node`.
+    pub(super) restart_error: tokio::sync::Mutex<Option<vesna_node::Error>>,
     pub(super) guard: Arc<Guard>,
     pub(super) devices: Arc<Gateway>,
 }

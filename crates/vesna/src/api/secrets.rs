@@ -62,7 +62,8 @@ async fn get_passphrase_state(app: App) -> Json<PassphraseState> {
     Json(PassphraseState { has_passphrase })
 }
 
-/// Adds or changes the passphrase. The node stops, and starts again under a new master key.
+/// Adds or changes the passphrase. The node stops, and starts again under a new master key. A node
+/// that could not start again keeps running, and then refuses a first passphrase.
 async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<()> {
     run_to_completion(move || {
         let PassphraseRequest { current, new } = request;
@@ -74,11 +75,27 @@ async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> J
         }
         let mut config = app.node.get_config().wait()?;
         config.listen = app.node.get_status().wait()?.listen;
+        match Node::check_restart(&app.node, &config) {
+            Ok(()) => {}
+            Err(error) if current.is_some() => {
+                // The new passphrase is in effect.
+                tracing::warn!(cause = ?error.kind, "cannot restart; the next start replaces the master key");
+                return Ok(());
+            }
+            Err(error) => return Err(error.into()),
+        }
         app.node.shut_down().wait()?;
         let result =
             current.map_or_else(|| vesna_node::add_passphrase(&directory, &new), |_| Ok(()));
         let passphrase = vesna_store::has_passphrase(&directory).then_some(new.as_str());
-        *app.successor.blocking_lock() = Some(Node::start(&directory, passphrase, config)?);
+        let successor = Node::start(&directory, passphrase, config).map_err(|error| {
+            *app.restart_error.blocking_lock() = Some(error.clone());
+            match passphrase {
+                Some(_) => ApiError::io(format!("the new passphrase is in effect, but the node has stopped: {error}")),
+                None => error.into(),
+            }
+        })?;
+        *app.successor.blocking_lock() = Some(successor);
         Ok(result?)
     })
     .await

@@ -40,6 +40,8 @@ pub(crate) enum ServeOutcome {
     Stopped,
     /// A request has started this node in place of the stopped one.
     Replaced(Node),
+    /// A request has stopped the node, and could not start it again.
+    RestartFailed(vesna_node::Error),
     /// A request has wiped the directory, without waiting for a node that hangs.
     Wiped,
 }
@@ -90,6 +92,7 @@ impl Server {
             wiped_directory: self.data_directory.clone(),
             wipe_stage: Default::default(),
             successor: Mutex::default(),
+            restart_error: Mutex::default(),
             guard: Arc::clone(&self.guard),
         });
         let router = build_router(Arc::clone(&state));
@@ -107,6 +110,9 @@ impl Server {
         // A wipe that has begun meanwhile stops the successor itself.
         if state.wait_unless_wiped(async {}).await.is_none() {
             return Ok(ServeOutcome::Wiped);
+        }
+        if let Some(error) = state.restart_error.lock().await.take() {
+            return Ok(ServeOutcome::RestartFailed(error));
         }
         let successor = state.successor.lock().await.take();
         Ok(successor.map_or(ServeOutcome::Stopped, ServeOutcome::Replaced))

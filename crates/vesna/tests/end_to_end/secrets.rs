@@ -88,6 +88,39 @@ fn passphrase_is_added_to_a_running_node_and_then_changed() {
 }
 
 #[test]
+fn passphrase_change_does_not_stop_a_node_that_could_not_restart() {
+    let mut node = start_encrypted_node();
+    node.expect_success(&["status"]);
+    node.write_file("second.txt", b"five other words");
+    let download_directory = node.resolve_path("data/downloads");
+    fs::create_dir_all(&download_directory).unwrap();
+    fs::remove_dir_all(&download_directory).unwrap();
+    fs::write(&download_directory, b"not a directory").unwrap();
+    let change = ["passphrase", "--new-passphrase-file", "second.txt"];
+    node.expect_success(&[&change[..], &FIRST_PASSPHRASE].concat());
+    node.expect_success(&["status"]);
+
+    node.stop_process();
+    fs::remove_file(download_directory).unwrap();
+    node.run(&["--passphrase-file", "second.txt"]);
+    node.expect_success(&["status"]);
+    assert!(!node.resolve_path("data/passphrase.changed.vesna").exists());
+}
+
+#[test]
+fn failed_restart_reports_that_the_new_passphrase_is_in_effect() {
+    let mut node = start_encrypted_node();
+    node.expect_success(&["status"]);
+    node.write_file("second.txt", b"five other words");
+    for path in ["data/identity.vesna", "data/identity.copy.vesna"] {
+        node.write_file(path, b"damaged");
+    }
+    let change = ["passphrase", "--new-passphrase-file", "second.txt"];
+    node.expect_failure(&[&change[..], &FIRST_PASSPHRASE].concat(), "new passphrase is in effect");
+    assert!(!node.wait_for_exit().success());
+}
+
+#[test]
 fn changed_passphrase_replaces_the_master_key_and_loses_nothing() {
     for is_running in [true, false] {
         let [mut node, mut holder] = start_line();

@@ -96,6 +96,7 @@ impl Listener {
             node: app.node.restrict_to_network(),
             data_directory: Default::default(),
             successor: Default::default(),
+            restart_error: Default::default(),
             guard: Arc::clone(&app.guard),
             devices: Arc::clone(&app.devices),
         });
