@@ -61,7 +61,7 @@ A second test confirmed those seven, and broke the trial:
 | --- | --- |
 | After a trial that a relay's restart had spoilt, or one against another holder's downloads, a stream had 49 to 83 kbit/s for good. | A silent route voids a trial, and a slow stream gets another. |
 | The next episode started after 21 to 28 s, since all others reopened between two streams. | The stream's count of 8 holds for a minute more. This has no test. |
-| A stream that had gained stopped an idle holder's downloads too. | It defers only those below 70% of its peak rate. A slower holder's still wait. |
+| A stream that had gained stopped an idle holder's downloads too. | It defers only those below 70% of its peak rate. Those of a holder below 0.5 Mbit/s still wait: `stream_stops_downloads_from_another_slow_holder`. |
 
 The tests are in `tools/vesna-sim/tests/promises/backlog.rs`.
 

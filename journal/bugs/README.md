@@ -39,6 +39,10 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [A line that is cut to 64 kbit/s stalls a running transfer](cut-line-stalls-a-running-transfer.md) | `cut_to_64_kbit_stalls_a_running_transfer` |
 | [A full Download ahead gets one new episode a day](full-prefetch-gets-one-episode-a-day.md) | `full_prefetch_gets_one_new_episode_a_day` |
 | [`Sacharow` did not find `Sakharov`](german-spelling-misses-an-english-one.md) | `some_spellings_and_word_forms_are_not_found` |
+| [An overloaded holder locks out a new listener](overloaded-holder-locks-out-a-new-listener.md) | `overloaded_holder_locks_out_a_new_listener` |
+| [A played recording stops the downloads from another slow holder](../backlog.md#what-an-independent-test-broke) | `stream_stops_downloads_from_another_slow_holder` |
+| [A restored custodian resumes a deposit that it has declined](restored-custodian-resumes-a-declined-deposit.md) | `restored_custodian_resumes_a_declined_deposit` |
+| [A passed trial of TCP was undone within a second](passed-trial-of-tcp-is-undone.md) | None |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design

@@ -380,7 +380,7 @@ impl Peer {
 
     /// Returns whether `handshake` may replace the connection now, and fails if it never may.
     fn advance_trial(
-        &self,
+        &mut self,
         now: Instant,
         handshake: &mut Handshake,
         context: &Context,
@@ -390,7 +390,12 @@ impl Peer {
             handshake.trial = TcpTrial::start(now, connection, &handshake.session, context);
         }
         match handshake.trial.as_mut().map(|trial| trial.advance(now, &mut handshake.session)) {
-            None | Some(TrialState::Passed) => Ok(true),
+            None => Ok(true),
+            Some(TrialState::Passed) => {
+                // One window without loss during the trial must not bring UDP back at once.
+                self.schedule.is_udp_throttled = true;
+                Ok(true)
+            }
             Some(TrialState::Running) => Ok(false),
             Some(TrialState::Failed) => Err(OfflineReason::NoReply),
         }
@@ -416,7 +421,7 @@ impl Peer {
     fn connect(
         &mut self,
         now: Instant,
-        Handshake { mut session, is_dialer, .. }: Handshake,
+        Handshake { mut session, is_dialer, trial, .. }: Handshake,
         hello: Hello,
         version: u8,
         context: &mut Context,
@@ -440,11 +445,11 @@ impl Peer {
         }
         friend.record_serial(hello.sent_serial, context.get_unix_micros(now));
         friend.record_beacon_serial(hello.sent_serial, context.get_unix_micros(now));
+        self.schedule.is_udp_throttled |= hello.is_udp_throttled || trial.is_some();
         if !self.friend.is_inviter {
             self.send_hello(now, &mut session, context);
         }
         let transport = session.carrier.get_transport();
-        self.schedule.is_udp_throttled |= hello.is_udp_throttled;
         if self.schedule.is_udp_throttled && transport == Transport::Tcp {
             context.uplink.restore_rate();
         }
