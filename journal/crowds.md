@@ -94,6 +94,20 @@ Each real run was made once, at dilation 2, for 105 s after the news, and at a l
 **Why the median misses 3.2.** In those seeds, the crowd's rate levels off at 400, 460 and 550 Mbit/s, 45 to 55 s after the news. The 24,000 Mbit then need 44 to 60 s, and equal shares end
 all downloads together. The first 30 s deliver under a tenth, because a copy takes 10 to 20 s and [only a whole file](../docs/internals/protocol.md#invariants) is served.
 
+## On an idle machine
+
+311cb78 and 992aeb6b alternately, on the same scenario files, with real processes in real time, the `release` profile and 32 cores. The second also has the backlog and the rules for a full line.
+
+| Seed | `bench-news`, before | Breaks | After | Breaks | `bench-slow-lines`, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.17 / 0.06 | 10,409 | 0.25 / 0.19 | 0 | 0.97 / 0.30 | 1.03 / 0.26 |
+| 2 | 0.30 / 0.18 | 5,194 | 0.33 / 0.24 | 0 | 2.08 / 0.34 | 2.04 / 0.44 |
+| 3 | 0.30 / 0.14 | 5,921 | 0.34 / 0.27 | 0 | 1.28 / 0.16 | 1.04 / 0.34 |
+| Pooled | 0.269 / 0.101 | 21,524 | **0.307 / 0.220** | **0** | 1.30 / 0.22 | 1.30 / 0.32 |
+
+The crowd misses 0.31 / 0.25. Both versions miss the 1.4 of slow lines in these runs, whose slowest 5% rest on five fetches. The runs took 6% more CPU time, within their spread.
+One fetch of 200 MB on loopback took 8.2 to 8.7 s after. Before, it took 17.6 s, and twice exceeded a limit of 20 s that included the set-up.
+
 ## Anonymity
 
 `vesna-sim anonymity --experiment circuits --nodes 1000`, seed 1. The second row also has the changes of other parts up to that time, such as the backlog.

@@ -37,8 +37,8 @@ const MAX_INVITE_INTERVAL: Duration = Duration::from_secs(20 * 60);
 /// The least time between two answers on one link, so that answers do not echo.
 const MIN_ANSWER_INTERVAL: Duration = Duration::from_secs(60);
 
-/// A friend's beacon within this long of a paced one is the answer to it. A later one may show that
-/// the paced one was lost: the friend's ramp takes longer than this.
+/// A friend's beacon within this long of a paced one is probably the answer to it. But the paced one
+/// may have been lost, so it is answered if the link is still down at the end of this time.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a beacon may help.
@@ -71,6 +71,8 @@ struct LinkState {
     last_sent_at: Option<Instant>,
     /// Until when a beacon of the friend's gets no answer.
     echo_end: Option<Instant>,
+    /// Until when an answer waits for the link that the last paced beacon may bring up.
+    answer_hold_end: Option<Instant>,
     backoff: Duration,
     /// The wait before the last repeated beacon of an accepted invite.
     invite_interval: Duration,
@@ -98,7 +100,8 @@ impl BeaconSchedule {
             trigger == Trigger::FriendWaiting && state.echo_end.is_some_and(|end| now < end);
         if !is_echo {
             let allowed_at = state.last_sent_at.map_or(now, |sent_at| sent_at + interval);
-            let due_at = allowed_at.max(now + delay);
+            let hold_end = state.answer_hold_end.filter(|_| trigger == Trigger::FriendWaiting);
+            let due_at = allowed_at.max(now + delay).max(hold_end.unwrap_or(now));
             *slot = Some(slot.map_or(due_at, |earlier| earlier.min(due_at)));
             self.update_deadline();
         }
@@ -127,9 +130,8 @@ impl BeaconSchedule {
         let urgent_link = self.find_due(now, |state| state.urgent_at);
         let link = urgent_link.or_else(|| self.run_step(now, totals, rng));
         if let Some(state) = link.and_then(|link| self.links.get_mut(&link)) {
-            let echo_time =
-                if urgent_link.is_some() { MIN_ANSWER_INTERVAL } else { ANSWER_TIMEOUT };
-            state.echo_end = Some(now + echo_time);
+            state.echo_end = urgent_link.map(|_| now + MIN_ANSWER_INTERVAL);
+            state.answer_hold_end = urgent_link.is_none().then_some(now + ANSWER_TIMEOUT);
             let backoff = (state.backoff * 4).clamp(MIN_BACKOFF, MAX_BACKOFF);
             *state = LinkState {
                 last_sent_at: Some(now),

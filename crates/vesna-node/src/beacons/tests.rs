@@ -56,12 +56,12 @@ fn open_invite_is_repeated_within_minutes_and_then_three_times_an_hour() {
 
 #[test]
 fn beacon_of_a_friend_that_has_missed_ours_is_answered() {
-    for (delay_s, expected_count) in [(8, 0), (45, 1)] {
+    for (delay_s, expected_s) in [(8, 20), (45, 48)] {
         let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
         schedule.schedule(start, LINK, Trigger::OwnChange);
         let sent_at = start + collect_beacon_times(&mut schedule, start)[0];
         schedule.schedule(sent_at + Duration::from_secs(delay_s), LINK, Trigger::FriendWaiting);
-        assert_eq!(collect_beacon_times(&mut schedule, start).len(), expected_count);
+        assert_eq!(collect_beacon_times(&mut schedule, sent_at), [Duration::from_secs(expected_s)]);
     }
 }
 
