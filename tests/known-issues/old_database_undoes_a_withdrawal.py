@@ -33,6 +33,8 @@ shutil.copy(f"{ROOT}/state.vesna", publisher.data)
 publisher.start()
 results = wait_until(lambda: listener.search("talk")[0], 60)
 assert results, "the searches find nothing"
-names = [result["name"] for result in results.values()]
+# The first search that finds anything may precede the end of the publisher's scan.
+wait_until(lambda: len(listener.search("talk")[0]) == 2, 20)
+names = [result["name"] for result in listener.search("talk")[0].values()]
 log(names)
 sys.exit(3 if "talk private.mp3" in names else 0)
