@@ -114,16 +114,9 @@ impl Depositor {
         records: Vec<(DepositId, Record)>,
         seed: [u8; 32],
     ) -> Self {
-        let mut replicas =
-            Vec::from_iter(header.deposits.iter().map(|it| Replica::new(&secret, *it)));
-        for (id, record) in records {
-            if let Some(replica) = replicas.iter_mut().find(|replica| replica.id == id) {
-                replica.put_record(record);
-                replica.unsaved.clear();
-            }
-        }
+        let replicas = Vec::from_iter(header.deposits.iter().map(|it| Replica::new(&secret, *it)));
         let create_deposit = |replica| Deposit { replica, session: Session::default() };
-        Self {
+        let mut depositor = Self {
             secret,
             schedule: header.schedule,
             needs_library: !replicas.is_empty(),
@@ -136,6 +129,17 @@ impl Depositor {
             is_metered: false,
             pacer: Pacer::new(seed),
             recovery: Recovery::default(),
+        };
+        records.into_iter().for_each(|(id, record)| depositor.load_record(id, record));
+        depositor
+    }
+
+    /// Adds one more stored record to those of [`Self::new`], before any other call.
+    pub fn load_record(&mut self, id: DepositId, record: Record) {
+        let mut replicas = self.deposits.iter_mut().map(|deposit| &mut deposit.replica);
+        if let Some(replica) = replicas.find(|replica| replica.id == id) {
+            replica.put_record(record);
+            replica.unsaved.clear();
         }
     }
 

@@ -124,7 +124,7 @@ mod tests {
             tags: Tags::default(),
         };
         let mut entry = ManifestEntry::new(file, FileKind::Recording, 1);
-        entry.sealed_location = vec![7; 284];
+        entry.sealed_location = vec![7; 284].into();
         let record = Record::new(RowKey([2; 16]), Body::Entry(entry.into()));
         let compact = serde_json::to_value(&record).unwrap();
         let mut earlier = compact.clone();

@@ -1,17 +1,15 @@
 //! The secrets of a deposit, and the name under which a custodian stores it.
 
 use std::fmt;
+use std::sync::Arc;
 
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, LinkId};
 use zeroize::Zeroizing;
 
 use crate::encoding::{encode_value, truncate_digest};
+use crate::location::{LocationKey, SealedLocation};
 use crate::manifest::{Head, Row, RowKey, Tag};
-
-/// A sealed location is padded to a multiple of this many bytes.
-const LOCATION_BLOCK_LEN: usize = 128;
 
 /// Whoever presents it can add to a deposit, list it and withdraw from it.
 ///
@@ -72,23 +70,24 @@ pub(crate) struct ManifestKeys {
     row_tag: Zeroizing<[u8; 32]>,
     head_tag: Zeroizing<[u8; 32]>,
     directory_tag: Zeroizing<[u8; 32]>,
-    location_nonce: Zeroizing<[u8; 32]>,
-    location: LessSafeKey,
+    pub(crate) location: Arc<LocationKey>,
 }
 
 impl ManifestKeys {
     pub(crate) fn derive(secret: &ManifestSecret, id: DepositId) -> Self {
         let material = Zeroizing::new([&secret.0[..], &id.0].concat());
         let derive_key = |context| Zeroizing::new(blake3::derive_key(context, &material));
-        let location = UnboundKey::new(&CHACHA20_POLY1305, &*derive_key("vesna 4 location key"));
+        let location = LocationKey::new(
+            derive_key("vesna 4 location nonce"),
+            &derive_key("vesna 4 location key"),
+        );
         Self {
             // It is the same for all deposits, so that tombstones move to a new custodian.
             row_key: Zeroizing::new(blake3::derive_key("vesna 4 row key", &secret.0)),
             row_tag: derive_key("vesna 4 row tag"),
             head_tag: derive_key("vesna 4 head tag"),
             directory_tag: derive_key("vesna 4 directory tag"),
-            location_nonce: derive_key("vesna 4 location nonce"),
-            location: LessSafeKey::new(location.expect("the key has 32 bytes")),
+            location: Arc::new(location),
         }
     }
 
@@ -108,33 +107,13 @@ impl ManifestKeys {
         Tag(compute_keyed_hash(&self.head_tag, &encode_value(head)))
     }
 
-    /// Encrypts `location` under a nonce that is its keyed hash, so equal ones have equal results.
-    pub(crate) fn seal_location(&self, location: &[u8]) -> Vec<u8> {
-        if location.is_empty() {
-            return Vec::new();
-        }
-        let nonce: [u8; NONCE_LEN] = compute_keyed_hash(&self.location_nonce, location);
-        let mut content = encode_value(&location);
-        content.resize(content.len().next_multiple_of(LOCATION_BLOCK_LEN), 0);
-        self.location
-            .seal_in_place_append_tag(
-                Nonce::assume_unique_for_key(nonce),
-                Aad::empty(),
-                &mut content,
-            )
-            .expect("a location is within the cipher's limit");
-        [&nonce[..], &content].concat()
+    pub(crate) fn seal_location(&self, location: &[u8]) -> SealedLocation {
+        self.location.seal(location).into()
     }
 
     /// Returns the location, or an empty one unless `sealed` is from [`Self::seal_location`].
-    pub(crate) fn open_location(&self, sealed: &[u8]) -> Vec<u8> {
-        let Some((nonce, content)) = sealed.split_first_chunk() else { return Vec::new() };
-        let mut content = content.to_vec();
-        let nonce = Nonce::assume_unique_for_key(*nonce);
-        match self.location.open_in_place(nonce, Aad::empty(), &mut content) {
-            Ok(padded) => postcard::from_bytes(padded).unwrap_or_default(),
-            Err(_) => Vec::new(),
-        }
+    pub(crate) fn open_location(&self, sealed: &SealedLocation) -> Vec<u8> {
+        self.location.open(&sealed.to_bytes())
     }
 }
 

@@ -9,9 +9,11 @@
 
 mod custodian;
 mod depositor;
+mod description;
 mod encoding;
 mod import;
 mod key;
+mod location;
 mod manifest;
 mod message;
 mod padding;

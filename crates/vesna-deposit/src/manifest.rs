@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind, MAX_FILE_SIZE};
 
 use crate::Schedule;
-use crate::encoding::{bytes, description, truncate_digest};
+use crate::description::Description;
+use crate::encoding::{bytes, truncate_digest};
+use crate::location::SealedLocation;
 
 /// The most rows of one manifest, tombstones included.
 pub(crate) const MAX_ROW_COUNT: usize = 4_000_000;
@@ -108,8 +110,7 @@ pub(crate) enum Cause {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ManifestEntry {
-    #[serde(with = "description")]
-    pub(crate) file: FileInfo,
+    pub(crate) file: Description,
     pub(crate) kind: FileKind,
     /// The position in the order of release.
     pub(crate) order: u64,
@@ -129,8 +130,7 @@ pub(crate) struct ManifestEntry {
     /// For [`Timing::Replacement`], the editions of which the custodian must have released one, or
     /// else it is scheduled. It is empty once the depositor knows that, or has released this itself.
     pub(crate) replaced_keys: Vec<RowKey>,
-    #[serde(with = "bytes")]
-    pub(crate) sealed_location: Vec<u8>,
+    pub(crate) sealed_location: SealedLocation,
     pub(crate) directory_names: DirectoryNames,
     /// A keyed hash of a recording's visible directory, or 0. One ticket opens the files that share it.
     pub(crate) directory_tag: u64,
@@ -241,7 +241,7 @@ impl ManifestEntry {
     pub(crate) fn new(mut file: FileInfo, kind: FileKind, order: u64) -> Self {
         truncate_texts(&mut file);
         Self {
-            file,
+            file: Description::from(&file),
             kind,
             order,
             visibility: Visibility::Visible,
@@ -251,7 +251,7 @@ impl ManifestEntry {
             pin_change_count: 0,
             members: Vec::new(),
             replaced_keys: Vec::new(),
-            sealed_location: Vec::new(),
+            sealed_location: Vec::new().into(),
             directory_names: DirectoryNames::None,
             directory_tag: 0,
             rename_digest: 0,
@@ -295,7 +295,7 @@ impl ManifestEntry {
     }
 
     pub(crate) fn is_redirect(&self) -> bool {
-        self.kind == FileKind::Statement && self.file.name.ends_with(".vesna-redirect")
+        self.kind == FileKind::Statement && self.file.name().ends_with(".vesna-redirect")
     }
 
     /// Returns whether this is a recording that is hidden only because the library lacks it.
@@ -319,8 +319,8 @@ impl ManifestEntry {
     /// The title tag of an edition has the words that are hashed from its stable link.
     pub(crate) fn is_signed_again_from(&self, other: &Self) -> bool {
         [self.kind, other.kind] == [FileKind::Collection; 2]
-            && self.file.name == other.file.name
-            && self.file.tags.title != other.file.tags.title
+            && self.file.name() == other.file.name()
+            && self.file.title() != other.file.title()
             && self.members == other.members
     }
 
@@ -332,7 +332,7 @@ impl ManifestEntry {
     /// Returns whether the description is within the limits of a hit's source.
     pub(crate) fn is_valid(&self) -> bool {
         self.file.size <= MAX_FILE_SIZE
-            && Self::new(self.file.clone(), self.kind, 0).file == self.file
+            && Self::new(self.file.to_file_info(), self.kind, 0).file == self.file
     }
 }
 

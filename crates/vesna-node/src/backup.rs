@@ -4,21 +4,20 @@
 //! until the user has confirmed that friend, and drops the open invites. Where it replaces a state
 //! that can be read, it keeps that state's keys and restrictions too.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    CopyBackup, DataDirectory, DepositBackup, DownloadInventory, IDENTITY_FORMAT, LibraryBackup,
-    PublisherBackup, PublisherKey, Replacement, StateReader,
+    BackupWriter, CopyBackup, DataDirectory, DepositBackup, DownloadInventory, IDENTITY_FORMAT,
+    LibraryBackup, PublisherBackup, PublisherKey, Replacement, Snapshot, Spool, StateReader,
 };
-use zeroize::Zeroizing;
 
 use crate::command::Command;
 use crate::context::get_unix_time;
 use crate::documents::{Document, FRIENDS_FORMAT};
-use crate::error::system::SystemError;
 use crate::friends::format::StoredFriends;
 use crate::node::import_old_files;
 use crate::quota::{StoredUsage, USAGE};
@@ -85,24 +84,25 @@ pub enum RestoreLoss {
 
 /// Returns a backup of `data_directory`, whose node may be running, encrypted under
 /// `backup_passphrase`. `passphrase` is the directory's own, and `settings` is the caller's stored
-/// form of its [`crate::Config`]. It fails unless [`OpenedBackup::open`] reads the result.
+/// form of its [`crate::Config`]. It fails unless [`check_backup`] reads the result.
 pub fn export_backup(
     data_directory: &Path,
     passphrase: Option<&str>,
     backup_passphrase: &str,
     settings: Option<String>,
-) -> Result<Vec<u8>, Error> {
+) -> Result<Spool, Error> {
     import_old_files(data_directory, passphrase)?;
     let reader = &StateReader::open(data_directory, passphrase)?;
     let identity = (reader.load(IDENTITY_FORMAT)?)
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
     let mut usage = read_usage(reader)?;
     usage.updated_at_unix_s = get_unix_time();
-    let json = serde_json::to_vec(&Backup {
+    let mut writer = BackupWriter::new(backup_passphrase, data_directory)?;
+    let backup = Backup {
         identity,
         friends: reader.load(FRIENDS_FORMAT)?.unwrap_or_default(),
         publishers: PublisherBackup::read(reader)?,
-        deposits: DepositBackup::read(reader)?,
+        deposits: DepositBackup::export(reader, Some(&mut writer))?,
         custodian: None,
         accounts: None,
         mirror_catalog: reader.load(Document::Mirror.get_format())?,
@@ -110,15 +110,35 @@ pub fn export_backup(
         copies: CopyBackup::read(reader)?,
         settings,
         usage,
-        library: LibraryBackup::read(reader)?,
+        library: LibraryBackup::export(reader, Some(&mut writer))?,
         downloads: read_downloads(reader)?.erase_names()?,
         has_all_downloads: false,
-    })
-    .map_err(|error| SystemError::from_failure("encode the backup", error))?;
-    let content =
-        vesna_store::seal_backup(&Zeroizing::new(json), backup_passphrase, data_directory)?;
-    OpenedBackup::open(&content, data_directory, backup_passphrase)?;
+    };
+    let mut content = writer.finish(&backup)?;
+    drop(backup);
+    check_backup(&mut content, data_directory, backup_passphrase)?;
+    content.rewind();
     Ok(content)
+}
+
+/// Decrypts and parses all of `input`, as [`OpenedBackup::open`] does, but keeps no row. Returns the
+/// user's own publishing key, if the backup has one.
+pub fn check_backup(
+    input: impl Read,
+    path: &Path,
+    passphrase: &str,
+) -> Result<Option<PublisherKey>, Error> {
+    Ok(read_backup(input, path, passphrase, |_, _| {})?.publishers.get_own_key())
+}
+
+fn read_backup(
+    input: impl Read,
+    path: &Path,
+    passphrase: &str,
+    visit_row: impl FnMut(&str, &str),
+) -> Result<Backup, Error> {
+    let backup = vesna_store::read_backup(input, passphrase, path, visit_row)?;
+    Ok(backup.ok_or_else(|| BackupError::NotBackup { path: path.to_owned() })?)
 }
 
 /// Like [`Handle::confirm_backup`], for the stopped node in `data_directory`.
@@ -162,17 +182,12 @@ impl Handle {
 impl OpenedBackup {
     /// Decrypts the backup `content`, which was read from `path`.
     pub fn open(content: &[u8], path: &Path, passphrase: &str) -> Result<Self, Error> {
-        let not_backup = || BackupError::NotBackup { path: path.to_owned() };
-        if !vesna_store::is_archive(content) {
-            return Err(not_backup().into());
-        }
-        let json = vesna_store::unseal_archive(content, passphrase, path)?;
-        // A key file is sealed as a backup is.
-        if !json.starts_with(b"{") {
-            return Err(not_backup().into());
-        }
+        let mut rows = Snapshot::default();
+        let mut backup =
+            read_backup(content, path, passphrase, |name, row| rows.add_exported_row(name, row))?;
+        backup.deposits.take_exported_rows(&mut rows);
+        backup.library.take_exported_rows(&mut rows);
         let damaged = || vesna_store::Error::Damaged { path: path.to_owned() };
-        let mut backup: Backup = serde_json::from_slice(&json).map_err(|_| damaged())?;
         if let Some(restrictions) = backup.library.restrictions.take() {
             let rows =
                 vesna_migrate::import_backup_exclusions(&restrictions).ok_or_else(damaged)?;

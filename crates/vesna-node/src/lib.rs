@@ -42,7 +42,7 @@ mod series;
 mod status;
 mod traffic;
 
-pub use backup::{OpenedBackup, RestoreLoss, confirm_backup, export_backup};
+pub use backup::{OpenedBackup, RestoreLoss, check_backup, confirm_backup, export_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};

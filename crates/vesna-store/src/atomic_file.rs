@@ -38,8 +38,15 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
 
 /// Like [`replace_file`], but fails if the absolute `path` exists, and touches no other file.
 pub fn create_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    create_file_from(path, content)
+}
+
+/// Like [`create_file`], for the content that `input` yields.
+pub fn create_file_from(path: &Path, mut input: impl io::Read) -> io::Result<()> {
     let name = format!(".vesna-{}.part", hex::encode(generate_bytes::<16>()?));
-    write_file(path, &path.with_file_name(name), WriteMode::Create, |file| file.write_all(content))
+    write_file(path, &path.with_file_name(name), WriteMode::Create, |file| {
+        io::copy(&mut input, file).map(drop)
+    })
 }
 
 /// Writes `temporary_path` with `write_content`, and renames it to `path`.

@@ -16,9 +16,9 @@ use crate::Error;
 use crate::error::IoResultExt;
 
 /// The length of a checksum or an authentication tag, in bytes.
-const TAG_LEN: usize = 16;
+pub(crate) const TAG_LEN: usize = 16;
 
-const SALT_LEN: usize = 16;
+pub(crate) const SALT_LEN: usize = 16;
 
 /// The Argon2id parameters that RFC 9106 recommends where memory is limited.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
@@ -87,7 +87,7 @@ impl Cipher {
         Err(Error::WrongPassphrase)
     }
 
-    fn from_passphrase(passphrase: &str, salt: &[u8; SALT_LEN]) -> io::Result<Self> {
+    pub(crate) fn from_passphrase(passphrase: &str, salt: &[u8; SALT_LEN]) -> io::Result<Self> {
         // Keyboards differ in how they compose letters such as й.
         let passphrase = Zeroizing::new(passphrase.nfkc().collect::<String>());
         let mut key = Key::default();
@@ -177,7 +177,7 @@ impl Cipher {
 }
 
 /// Returns `passphrase` without the white space around it, unless it has nothing else.
-fn trim_passphrase(passphrase: &str) -> &str {
+pub(crate) fn trim_passphrase(passphrase: &str) -> &str {
     Some(passphrase.trim()).filter(|trimmed| !trimmed.is_empty()).unwrap_or(passphrase)
 }
 

@@ -71,9 +71,9 @@ impl DepositStore {
         sources.library.add_listener(Arc::downgrade(&listener));
         sources.library.resume_withdrawals()?;
 
-        let mut records = Vec::new();
-        directory.visit_rows(tables::RECORDS, |(id, _), record| records.push((id, record)))?;
-        let depositor = Depositor::new(secret, header.unwrap_or_default(), records, seed);
+        let mut depositor = Depositor::new(secret, header.unwrap_or_default(), Vec::new(), seed);
+        directory
+            .visit_rows(tables::RECORDS, |(id, _), record| depositor.load_record(id, record))?;
         let mut rows = Vec::new();
         let keys = BTreeMap::from_iter(directory.load_rows(tables::COPY_KEYS)?);
         directory.visit_rows(tables::HELD_ROWS, |(id, _), sealed| {

@@ -42,7 +42,7 @@ pub use self::old_files::has_old_file;
 pub(crate) use self::own_files::list_files;
 pub use self::passphrase::{
     PassphraseVerifier, change_passphrase, check_passphrase, has_passphrase, is_archive,
-    seal_archive, seal_backup, unseal_archive,
+    seal_archive, unseal_archive,
 };
 pub(crate) use self::passphrase::{SealedMasterKey, has_outdated_master_key, lock_passphrase};
 pub use self::reader::StateReader;

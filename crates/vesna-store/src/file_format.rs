@@ -22,8 +22,9 @@ impl Format {
     pub(crate) const ANY_DOCUMENT: Self = Self::new(b'D', u8::MAX);
     /// Version 2 has tables that earlier releases would skip, with the user's withdrawals.
     pub(crate) const ARCHIVE: Self = Self::new(b'A', 2);
-    /// Version 3 has the manifest's rows in their compact encoding. A key file stays an `ARCHIVE`.
-    pub(crate) const BACKUP: Self = Self::new(b'A', 3);
+    /// Version 3 has the manifest's rows in their compact encoding, and version 4 has frames. A key
+    /// file stays an `ARCHIVE`.
+    pub(crate) const BACKUP: Self = Self::new(b'A', 4);
     pub(crate) const COPY: Self = Self::new(b'M', 2);
     pub(crate) const INDEX: Self = Self::new(b'I', 3);
     pub(crate) const KEYS: Self = Self::new(b'K', 1);

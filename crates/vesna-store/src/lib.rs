@@ -5,6 +5,7 @@
 //! whatever it reads against a checksum or a content hash.
 
 mod atomic_file;
+mod backup_file;
 mod catalogs;
 mod chunk_io;
 mod cipher;
@@ -37,11 +38,13 @@ mod publisher_key;
 mod regular_file;
 mod requests;
 mod saved_download;
+mod spool;
 mod store;
 mod tree_file;
 mod volatile_state;
 
-pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
+pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, create_file_from, replace_file};
+pub use backup_file::{BackupWriter, read_backup};
 pub use catalogs::{
     CatalogChange, CatalogHealth, CatalogSample, CatalogUpdate, Catalogs, FileAtRisk,
     OutdatedEntry, OwnCatalog, SavedCatalog,
@@ -67,7 +70,7 @@ pub use directory::{
     change_passphrase, check_passphrase, create_recorded_file, destroy_keys, finish_replacement,
     has_old_file, has_passphrase, has_unfinished_replacement, has_unrecorded_downloads, is_archive,
     is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
-    remove_empty_directory, seal_archive, seal_backup, unseal_archive, wipe,
+    remove_empty_directory, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,
@@ -103,6 +106,7 @@ pub use panic::install_panic_hook;
 pub use publisher_key::{PublisherError, PublisherKey, SigningKey};
 pub use regular_file::has_been_read;
 pub use saved_download::SavedDownload;
+pub use spool::Spool;
 pub use store::Store;
 pub use vesna_downloads::path_format;
 pub use volatile_state::discard_volatile_state;

@@ -327,11 +327,9 @@ impl Inventory {
             let is_served = slot.get_available_entry().is_some()
                 && slot.held.is_released
                 && !self.account.is_closed();
-            storage.serve_file(
-                self.id,
-                &entry.file.hash,
-                is_served.then_some((&entry.file, entry.directory_tag)),
-            );
+            let file = is_served.then(|| entry.file.to_file_info());
+            let served = file.as_ref().map(|file| (file, entry.directory_tag));
+            storage.serve_file(self.id, &entry.file.hash, served);
         }
     }
 

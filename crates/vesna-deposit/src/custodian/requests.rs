@@ -209,7 +209,7 @@ impl Inventory {
                 && let Some(entry) = self.slots.get(key).and_then(|slot| slot.held.row.entry())
             {
                 complete_keys.push(*key);
-                files.push(entry.file.clone());
+                files.push(entry.file.to_file_info());
             }
         }
         if let Err(error) = storage.commit_files(self.id, &files) {

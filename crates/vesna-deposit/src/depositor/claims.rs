@@ -44,7 +44,7 @@ impl Replica {
             && !self.is_withdrawn(&key)
         {
             self.claims.remove(&key);
-            let entry = ManifestEntry::new(claim.file, claim.kind, 0);
+            let entry = ManifestEntry::new(claim.file.to_file_info(), claim.kind, 0);
             let entry = ManifestEntry { visibility: Visibility::Missing, ..entry };
             let order = self.take_order();
             self.put_entry(key, ManifestEntry { order, ..entry.clone() });

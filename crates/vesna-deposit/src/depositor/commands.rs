@@ -281,7 +281,7 @@ fn check_ending(
             && (is_blocked || entry.visibility == Visibility::Excluded)
     });
     match withheld_edition {
-        Some((_, entry)) => Err(ChoiceError::WithheldEdition(entry.file.name.clone(), hashes)),
+        Some((_, entry)) => Err(ChoiceError::WithheldEdition(entry.file.name().to_owned(), hashes)),
         None => Ok(()),
     }
 }

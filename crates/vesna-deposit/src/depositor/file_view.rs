@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use super::replica::{Claim, Presence, Replica, Slot, Standing};
+use crate::description::Description;
 use crate::manifest::{ManifestEntry, Phase, Timing, Visibility};
 use crate::{DepositorStorage, LibraryState, Schedule};
 
@@ -52,7 +53,7 @@ pub struct WaitingEdition {
 
 /// A [`DepositedFile`] that borrows its description.
 pub(super) struct FileView<'a> {
-    pub(super) file: &'a FileInfo,
+    pub(super) file: &'a Description,
     pub(super) state: FileState,
     pub(super) is_missing: bool,
     is_pinned: bool,
@@ -74,7 +75,7 @@ impl FileView<'_> {
 
     pub(super) fn into_deposited_file(self) -> DepositedFile {
         let Self { file, state, is_missing, is_pinned, .. } = self;
-        DepositedFile { file: file.clone(), state, is_missing, is_pinned }
+        DepositedFile { file: file.to_file_info(), state, is_missing, is_pinned }
     }
 }
 
@@ -140,9 +141,9 @@ impl Replica {
         let (mut editions, mut released_names) = (BTreeMap::new(), BTreeSet::new());
         for (slot, entry) in self.iter_editions().filter(|it| it.1.kind == FileKind::Collection) {
             if slot.record.was_released {
-                released_names.insert(&entry.file.name);
+                released_names.insert(entry.file.name());
             } else if is_waiting(slot) && !self.is_blocked(slot) {
-                editions.entry(&entry.file.name).or_insert(entry);
+                editions.entry(entry.file.name()).or_insert(entry);
             }
         }
         if editions.is_empty() {
@@ -163,7 +164,7 @@ impl Replica {
             None if entry.timing >= Timing::Immediate && entry.replaced_keys.is_empty() => unix_s,
             None => schedule.get_next_time(unix_s),
         };
-        let describe_edition = |(name, edition): (&String, &ManifestEntry)| {
+        let describe_edition = |(name, edition): (&str, &ManifestEntry)| {
             let members = edition.members.iter().filter_map(|key| self.slots.get(key));
             // An edition with a time takes its corrections with it.
             let members = (members.filter(|slot| is_waiting(slot)).filter_map(Slot::entry))

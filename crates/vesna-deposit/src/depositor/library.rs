@@ -267,7 +267,7 @@ impl Replica {
         let (presence, mut entry) = match (state, old_entry) {
             (state, Some(old)) if old.is_withdrawn => {
                 if let LibraryState::Offered(offered) = state {
-                    self.refused_files.insert(key, offered.file);
+                    self.refused_files.insert(key, (&offered.file).into());
                 }
                 (Presence::Absent, old)
             }
@@ -375,7 +375,7 @@ impl Replica {
         if entry.is_list() {
             entry.directory_names = old.directory_names;
         } else {
-            self.record_rename(&old.file, &entry.file);
+            self.record_rename(&old.file.to_file_info(), &entry.file.to_file_info());
         }
         ManifestEntry {
             order: old.order,
@@ -396,7 +396,7 @@ impl Replica {
     /// gives it the order of a waiting one. A recording that has only moved is not replaced.
     fn inherit_release_position(&self, storage: &impl DepositorStorage, entry: &mut ManifestEntry) {
         let location = self.keys.open_location(&entry.sealed_location);
-        for (slot, old) in self.iter_recordings_at(&entry.sealed_location.clone()) {
+        for (slot, old) in self.iter_recordings_at(entry.sealed_location.get_nonce()) {
             if matches!(storage.look_up_file(&old.file.hash, &location), LibraryState::Offered(_)) {
                 continue;
             }

@@ -35,12 +35,13 @@ impl Replica {
                 && !slot.record.was_released
                 && !slot.record.get_status().is_released;
             let is_retitled = |new: &Slot| {
-                is_waiting_collection && new.entry().is_some_and(|it| it.file.name != old.file.name)
+                is_waiting_collection
+                    && new.entry().is_some_and(|it| it.file.name() != old.file.name())
             };
             // The title tag of an edition has the words that are hashed from its stable link.
             let is_reachable = |new: &Slot| {
                 !has_waiting_redirect
-                    || new.entry().is_some_and(|it| it.file.tags.title == old.file.tags.title)
+                    || new.entry().is_some_and(|it| it.file.title() == old.file.title())
             };
             let (new_slot, new) = self.find_successor(storage, old, |new| {
                 self.is_closed() || (is_served(new) && is_reachable(new)) || is_retitled(new)
@@ -88,7 +89,10 @@ impl Replica {
             || (new.is_replacement() && new.replaced_keys.is_empty())
             || self.iter_editions().filter(|(slot, _)| slot.record.was_released).any(|(_, old)| {
                 let old_location = self.keys.open_location(&old.sealed_location);
-                storage.is_successor((&new.file, &new_location), (&old.file, &old_location))
+                storage.is_successor(
+                    (&new.file.to_file_info(), &new_location),
+                    (&old.file.to_file_info(), &old_location),
+                )
             })
     }
 
@@ -123,7 +127,10 @@ impl Replica {
         self.iter_editions().find(|(slot, new)| {
             new.order > old.order && is_eligible(slot) && {
                 let new_location = self.keys.open_location(&new.sealed_location);
-                storage.is_successor((&new.file, &new_location), (&old.file, &old_location))
+                storage.is_successor(
+                    (&new.file.to_file_info(), &new_location),
+                    (&old.file.to_file_info(), &old_location),
+                )
             }
         })
     }
@@ -167,7 +174,8 @@ impl Replica {
         key: &RowKey,
     ) -> bool {
         let slot = self.slots.get(key).filter(|slot| slot.record.was_stored && !self.is_closed());
-        slot.and_then(Slot::entry).is_some_and(|entry| storage.can_sign_again(&entry.file))
+        slot.and_then(Slot::entry)
+            .is_some_and(|entry| storage.can_sign_again(&entry.file.to_file_info()))
     }
 
     /// Returns the visibility of `collection` that its members allow.
@@ -247,7 +255,7 @@ impl Replica {
 /// Returns whether `new` has the name and every member of `old`, so that a withdrawal which concerns
 /// `old` also reaches `new`. An adopted edition has no known members, and may name any file.
 fn is_covered_by(old: &ManifestEntry, new: &ManifestEntry) -> bool {
-    old.file.name == new.file.name
+    old.file.name() == new.file.name()
         && !old.members.is_empty()
         && old.members.iter().all(|key| new.members.binary_search(key).is_ok())
 }

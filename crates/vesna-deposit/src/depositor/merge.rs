@@ -205,7 +205,10 @@ impl Replica {
             let order = self.take_order();
             self.put_entry(
                 key,
-                ManifestEntry { visibility, ..ManifestEntry::new(entry.file, entry.kind, order) },
+                ManifestEntry {
+                    visibility,
+                    ..ManifestEntry::new(entry.file.to_file_info(), entry.kind, order)
+                },
             );
         }
         self.modify_record(key, |record| {

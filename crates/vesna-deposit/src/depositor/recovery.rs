@@ -96,7 +96,7 @@ impl Depositor {
             let excluded_members =
                 members.filter_map(Slot::entry).filter(|it| it.visibility == Visibility::Excluded);
             collections.push(AbsentCollection {
-                file: entry.file.clone(),
+                file: entry.file.to_file_info(),
                 location: replica.keys.open_location(&entry.sealed_location),
                 is_discarded: entry.visibility == Visibility::Missing,
                 has_withdrawn_member: replica.names_withdrawn_file(entry),

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::{ContentHash, FileInfo, FileKind};
+use vesna_proto::{ContentHash, FileKind};
 
+use crate::description::Description;
 use crate::key::ManifestKeys;
+use crate::location::Templates;
 use crate::manifest::{
     Body, Cause, CopyStatus, Digest, Epoch, ManifestEntry, Phase, Row, RowKey, Settings, Tag,
     Timing,
@@ -170,8 +172,7 @@ impl Slot {
     /// Returns the nonce of a recording's location, and its key.
     fn get_recording_location(&self) -> Option<([u8; 12], RowKey)> {
         let entry = self.entry().filter(|entry| !entry.is_list())?;
-        let nonce = *entry.sealed_location.first_chunk()?;
-        Some((nonce, self.record.key()))
+        Some((entry.sealed_location.get_nonce()?, self.record.key()))
     }
 }
 
@@ -204,6 +205,7 @@ pub(super) struct Replica {
     /// The key of each superseded edition's successor, and its own.
     pub(super) successions: BTreeSet<(RowKey, RowKey)>,
     recording_locations: BTreeSet<([u8; 12], RowKey)>,
+    templates: Templates,
     pub(super) next_order: u64,
     pub(super) unsaved: BTreeSet<RowKey>,
     /// The number of changes to entries, which tells a session that there may be new work.
@@ -217,7 +219,7 @@ pub(super) struct Replica {
     /// The custodian's descriptions of its other unlisted copies.
     pub(super) claims: BTreeMap<RowKey, Claim>,
     /// The files that the library offers, and that a withdrawal keeps out of the manifest.
-    pub(super) refused_files: BTreeMap<RowKey, FileInfo>,
+    pub(super) refused_files: BTreeMap<RowKey, Description>,
 }
 
 impl Replica {
@@ -236,6 +238,7 @@ impl Replica {
             replaced_shards: BTreeSet::new(),
             successions: BTreeSet::new(),
             recording_locations: BTreeSet::new(),
+            templates: Templates::default(),
             next_order: 1,
             unsaved: BTreeSet::new(),
             change_count: 0,
@@ -275,12 +278,12 @@ impl Replica {
         slot.record.get_status().is_stored || self.unlisted.contains_key(&slot.record.key())
     }
 
-    /// Returns the recordings that were last seen at `sealed_location`.
+    /// Returns the recordings that were last seen at the location with `nonce`.
     pub(super) fn iter_recordings_at(
         &self,
-        sealed_location: &[u8],
+        nonce: Option<[u8; 12]>,
     ) -> impl Iterator<Item = (&Slot, &ManifestEntry)> {
-        let locations = sealed_location.first_chunk().into_iter().flat_map(|&nonce| {
+        let locations = nonce.into_iter().flat_map(|nonce| {
             self.recording_locations.range((nonce, RowKey([0; 16]))..=(nonce, RowKey([0xff; 16])))
         });
         locations.map(|(_, key)| &self.slots[key]).filter_map(|slot| Some((slot, slot.entry()?)))
@@ -362,7 +365,10 @@ impl Replica {
         self.header.generation + 1
     }
 
-    fn put_slot(&mut self, slot: Slot) {
+    fn put_slot(&mut self, mut slot: Slot) {
+        if let Some(ManifestEntry { sealed_location, file, .. }) = slot.record.row.entry_mut() {
+            self.templates.compact_location(&self.keys.location, sealed_location, file);
+        }
         let key = slot.record.key();
         let old = self.slots.remove(&key);
         let old_upload_position = old.as_ref().and_then(Slot::get_upload_position);
@@ -433,7 +439,7 @@ fn update_index<T: Ord>(index: &mut BTreeSet<T>, position: Option<T>, is_added: 
 /// A custodian's unauthenticated description of a copy.
 #[derive(Clone)]
 pub(super) struct Claim {
-    pub(super) file: FileInfo,
+    pub(super) file: Description,
     pub(super) kind: FileKind,
     pub(super) is_visible: bool,
     pub(super) is_released: bool,

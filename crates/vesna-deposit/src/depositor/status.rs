@@ -8,6 +8,7 @@ use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 use super::file_view::{DepositedFile, FileState, FileView, WaitingEdition};
 use super::replica::{Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
+use crate::description::Description;
 use crate::manifest::{Cause, ManifestEntry, Phase, Timing};
 use crate::{DepositorStorage, Refusal};
 
@@ -55,7 +56,7 @@ pub struct FileTotals {
 }
 
 impl FileTotals {
-    fn add_file(&mut self, file: &FileInfo) {
+    fn add_file(&mut self, file: &Description) {
         self.file_count += 1;
         self.size += file.size;
     }
@@ -105,8 +106,10 @@ pub struct DepositProgress {
 
 impl Depositor {
     /// Returns a visible recording that the custodian is to release only after `unix_s`.
-    pub fn find_embargoed_file(&self, unix_s: u64) -> Option<&FileInfo> {
-        self.iter_embargoed_entries(unix_s).find(|entry| !entry.is_list()).map(|entry| &entry.file)
+    pub fn find_embargoed_file(&self, unix_s: u64) -> Option<FileInfo> {
+        self.iter_embargoed_entries(unix_s)
+            .find(|entry| !entry.is_list())
+            .map(|entry| entry.file.to_file_info())
     }
 
     /// Returns all of those recordings, and the editions that wait for their times.
@@ -124,7 +127,7 @@ impl Depositor {
         let mut hashes = self.list_embargoed_hashes(unix_s);
         let Some(Deposit { replica, .. }) = self.find_current() else { return hashes };
         let released = Vec::from_iter(replica.iter_catalogs().filter(|(slot, catalog)| {
-            slot.record.was_released && catalog.file.name == catalog_name
+            slot.record.was_released && catalog.file.name() == catalog_name
         }));
         let shard_keys = released.iter().flat_map(|(_, catalog)| &catalog.members);
         let shards: Option<Vec<_>> =
@@ -295,7 +298,7 @@ impl Depositor {
                 view.state = if is_kept { FileState::Withheld } else { FileState::Queued };
             }
         }
-        views.sort_by_key(|view| (!view.is_missing, view.state, &view.file.name));
+        views.sort_by_key(|view| (!view.is_missing, view.state, view.file.name()));
         views.into_iter().map(FileView::into_deposited_file)
     }
 

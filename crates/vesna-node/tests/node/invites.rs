@@ -34,7 +34,9 @@ fn redeemed_invite_connects_after_its_expiry() {
         records[0]["link"]["invite_expiry_time"] = json!(60);
     });
     let path = anna.resolve_path("data");
-    let backup = vesna_node::export_backup(&path, None, "passphrase", None).unwrap();
+    let (mut backup, spool) =
+        (Vec::new(), vesna_node::export_backup(&path, None, "passphrase", None));
+    std::io::copy(&mut spool.unwrap(), &mut backup).unwrap();
     let copy = Replacement::begin(&anna.resolve_path("copy"), "passphrase").unwrap();
     let friend_count =
         OpenedBackup::open(&backup, &path, "passphrase").unwrap().restore(&copy).unwrap();

@@ -293,10 +293,10 @@ fn find_successor(
             comparison.compare_collection(&list.file, true, Some(&members)).is_empty()
         };
         list.file.name == file.name
-            && !list.members.is_empty()
+            && list.is_own_collection()
             && list.state != ListState::Hidden
             && Announcement::from_file(&list.file).is_some_and(is_newer)
-            && Collection::parse(&list.content).is_ok_and(is_current)
+            && list.parse_collection().is_some_and(is_current)
     });
     successors.min_by_key(|list| !list.replaces.contains(&file.hash)).map(|list| list.file.hash)
 }

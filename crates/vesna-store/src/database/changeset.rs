@@ -14,6 +14,9 @@ use crate::cipher::Cipher;
 use crate::directory::database_file::SealedTable;
 use crate::error::IoResultExt;
 
+/// The length of the rows at which [`Changeset::build_batches`] ends a batch, in bytes.
+const BATCH_LEN: usize = 256 << 10;
+
 /// A map from `K` to `V` in the state database. Equal keys must have equal JSON.
 ///
 /// A released table keeps its types: a new field needs a default, and any other change a new name.
@@ -48,6 +51,8 @@ pub struct Changeset {
     tables: BTreeMap<String, TableChanges>,
     /// The first key or value that could not be encoded, which fails the commit.
     encoding_error: Option<String>,
+    /// The total length of the rows that were added, in bytes.
+    encoded_len: usize,
 }
 
 #[derive(Clone, Default)]
@@ -64,6 +69,24 @@ enum Change {
 }
 
 impl Changeset {
+    /// Returns the changes that `add_changes` makes for each of `items`, in batches of a bounded
+    /// length. Each is encoded only when it is needed.
+    pub(crate) fn build_batches<T>(
+        items: impl IntoIterator<Item = T>,
+        mut add_changes: impl FnMut(&mut Self, T),
+    ) -> impl Iterator<Item = Self> {
+        let mut items = items.into_iter().fuse();
+        std::iter::from_fn(move || {
+            let mut changes = Self::default();
+            while changes.encoded_len < BATCH_LEN
+                && let Some(item) = items.next()
+            {
+                add_changes(&mut changes, item);
+            }
+            (!changes.is_empty()).then_some(changes)
+        })
+    }
+
     /// Inserts or replaces the row of `key`.
     pub fn put<K: Serialize, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
         self.add_change(table.name, Row::encode(key, value).map(Change::Put));
@@ -96,6 +119,7 @@ impl Changeset {
     /// Adds the changes of `later` after the present ones.
     pub fn append(&mut self, later: Self) {
         self.encoding_error = self.encoding_error.take().or(later.encoding_error);
+        self.encoded_len += later.encoded_len;
         for (name, later_table) in later.tables {
             let table = self.tables.entry(name).or_default();
             if later_table.is_cleared {
@@ -128,6 +152,9 @@ impl Changeset {
     }
 
     fn add_change(&mut self, table_name: &str, change: io::Result<Change>) {
+        if let Ok(Change::Put(row) | Change::Delete(row)) = &change {
+            self.encoded_len += row.as_str().len();
+        }
         match change {
             Ok(change) => self.tables.entry(table_name.into()).or_default().changes.push(change),
             Err(error) => self.encoding_error = Some(format!("table {table_name}: {error}")),

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::row::Row;
 use super::{Changeset, Table, layout};
-use crate::Error;
 use crate::directory::database_file::DatabaseFile;
 use crate::directory::{STATE, SealedMasterKey, StateReader, build_file_path};
+use crate::{BackupWriter, Error};
 
 /// Sealed tables and the sealed master key, which can be opened after a wipe has destroyed both.
 pub struct SealedSnapshot {
@@ -67,8 +67,45 @@ impl SealedSnapshot {
 impl StateReader {
     /// Reads and decrypts the tables `names`, as of one moment.
     pub fn read_tables(&self, names: &[&str]) -> Result<Snapshot, Error> {
+        let mut snapshot = Snapshot::default();
+        self.visit_tables(names, |name, row| {
+            snapshot.0.entry(name).or_default().push(row);
+            Ok(())
+        })?;
+        Ok(snapshot)
+    }
+
+    /// Like [`Self::read_tables`], and passes each row of `large_table` to `inspect`. With a `writer`,
+    /// those rows go there in place of the result.
+    pub(crate) fn export_tables<K: DeserializeOwned, V: DeserializeOwned>(
+        &self,
+        names: &[&str],
+        large_table: Table<K, V>,
+        mut writer: Option<&mut BackupWriter>,
+        mut inspect: impl FnMut(V),
+    ) -> Result<Snapshot, Error> {
+        let mut snapshot = Snapshot::default();
+        self.visit_tables(names, |name, row| {
+            if name == large_table.name() {
+                inspect(row.decode::<K, V>(Path::new(&name))?.1);
+                if let Some(writer) = &mut writer {
+                    return writer.write_row(&name, row.as_str());
+                }
+            }
+            snapshot.0.entry(name).or_default().push(row);
+            Ok(())
+        })?;
+        Ok(snapshot)
+    }
+
+    fn visit_tables(
+        &self,
+        names: &[&str],
+        mut visit: impl FnMut(String, Row) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let path = build_file_path(self.path(), STATE);
-        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        // An error of `visit` must not pass for damage that may be skipped.
+        let mut result = Ok(());
         let filter_damage = |result: Result<(), Error>| {
             self.has_skipped_rows.set(self.has_skipped_rows.get() || result.is_err());
             self.filter_damage(result)
@@ -80,8 +117,8 @@ impl StateReader {
                 let is_owner =
                     |table_name: &&str| layout::is_id_of_table(&id, table_name, self.cipher());
                 match layout::open_row(name, sealed, self.cipher(), &path) {
-                    Ok((name, row)) if names.contains(&&*name) => {
-                        tables.entry(name).or_default().push(row)
+                    Ok((name, row)) if names.contains(&&*name) && result.is_ok() => {
+                        result = visit(name, row)
                     }
                     Err(error) if names.contains(&name) || names.iter().any(is_owner) => {
                         filter_damage(Err(error))?
@@ -91,7 +128,7 @@ impl StateReader {
                 Ok(())
             },
         ))?;
-        Ok(Snapshot(tables))
+        result
     }
 }
 
@@ -116,6 +153,16 @@ impl Snapshot {
 
     pub(crate) fn has_rows<K, V>(&self, table: Table<K, V>) -> bool {
         self.0.get(table.name()).is_some_and(|rows| !rows.is_empty())
+    }
+
+    /// Adds a row that [`crate::read_backup`] has yielded.
+    pub fn add_exported_row(&mut self, table_name: &str, row: &str) {
+        self.0.entry(table_name.to_owned()).or_default().push(Row::from_text(row));
+    }
+
+    /// Moves the rows of `table` from `source` to here.
+    pub(crate) fn take_table<K, V>(&mut self, table: Table<K, V>, source: &mut Self) {
+        self.append(Self(source.0.remove_entry(table.name()).into_iter().collect()));
     }
 
     /// Removes every table but `names`.

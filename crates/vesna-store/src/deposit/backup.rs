@@ -1,5 +1,6 @@
 //! The part of a backup that concerns deposits.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::{fs, io};
@@ -16,7 +17,7 @@ use crate::directory::StateReader;
 use crate::directory::{DEPOSIT_DIRECTORY, list_content_files};
 use crate::error::IoResultExt;
 use crate::library::CollectionBackup;
-use crate::{Changeset, CopyStore, DataDirectory, Error, Snapshot, platform};
+use crate::{BackupWriter, Changeset, CopyStore, DataDirectory, Error, Snapshot, platform};
 
 /// A depositor's manifests, and a custodian's consents.
 #[derive(Default, Serialize, Deserialize)]
@@ -48,11 +49,17 @@ struct AcceptedDeposit {
 impl DepositBackup {
     /// Reads the deposits in a data directory.
     pub fn read(reader: &StateReader) -> Result<Self, Error> {
+        Self::export(reader, None)
+    }
+
+    /// Like [`Self::read`]. With a `writer`, the manifests go there in place of the result.
+    pub fn export(reader: &StateReader, writer: Option<&mut BackupWriter>) -> Result<Self, Error> {
         let own_tables =
             [DEPOSITOR.name(), RECORDS.name(), RETRACTED_FILES.name(), COMMANDS.name()];
-        let own = reader.read_tables(&own_tables)?;
-        let records = own.load_rows(RECORDS)?.into_iter();
-        let hashes = records.filter_map(|(_, record)| record.get_unstored_replacement()).collect();
+        let mut hashes = HashSet::new();
+        let own = reader.export_tables(&own_tables, RECORDS, writer, |record| {
+            hashes.extend(record.get_unstored_replacement());
+        })?;
         let collections = CollectionBackup::read(reader, &hashes)?;
         let stored = reader.read_tables(&[ACCOUNTS.name(), COPY_KEYS.name()])?;
         let keys = stored.load_rows(COPY_KEYS)?;
@@ -62,6 +69,11 @@ impl DepositBackup {
             accepted.push(AcceptedDeposit { id, quota_bytes: account.quota_bytes(), key });
         }
         Ok(Self { own, collections, accepted, ..Self::default() })
+    }
+
+    /// Takes from `rows` what [`Self::export`] gave to its writer.
+    pub fn take_exported_rows(&mut self, rows: &mut Snapshot) {
+        self.own.take_table(RECORDS, rows);
     }
 
     /// Adds the deposits of `replaced`, a state of the same identity, which prevail. Where the keys

@@ -18,7 +18,7 @@ use super::tables::{RETAINED_LISTS, RetainedList};
 use super::{DepositStore, Location};
 use crate::library::{DepositList, EntryState, ListState};
 use crate::library_state::KeyedHash;
-use crate::{Announcement, Changeset, Collection, DataDirectory, EditionKind, Error};
+use crate::{Announcement, Changeset, DataDirectory, EditionKind, Error};
 
 #[derive(Default)]
 pub(super) struct Lists {
@@ -34,8 +34,8 @@ pub(super) struct Lists {
     kept_contents: Vec<KeyedHash>,
     /// The rows of [`RETAINED_LISTS`].
     retained: BTreeMap<ContentHash, RetainedList>,
-    /// The tree of the list whose chunk was last read.
-    cached_tree: Option<Tree>,
+    /// The tree and the content of the list whose chunk was last read.
+    cached_list: Option<(Tree, Vec<u8>)>,
 }
 
 /// What the editions that succeed each other have in common.
@@ -82,7 +82,7 @@ impl Lists {
 
     /// Returns whether the current collection `hash` names a file in a subdirectory.
     pub(super) fn has_directory_names(&self, hash: &ContentHash) -> bool {
-        let listed = self.current.get(hash).and_then(|list| Collection::parse(&list.content).ok());
+        let listed = self.current.get(hash).and_then(DepositList::parse_collection);
         listed.is_some_and(|listed| listed.members.iter().any(|member| member.path.contains('/')))
     }
 
@@ -100,13 +100,16 @@ impl Lists {
 
     /// Returns the encoded chunk `index` of the current or retained list `hash`.
     pub(super) fn read_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
-        let content = match self.current.get(hash) {
-            Some(list) => &list.content[..],
-            None => &self.retained.get(hash)?.content,
-        };
-        self.cached_tree.take_if(|tree| tree.hash() != *hash);
+        if !self.current.contains_key(hash) && !self.retained.contains_key(hash) {
+            return None;
+        }
+        self.cached_list.take_if(|(tree, _)| tree.hash() != *hash);
+        let (tree, content) = self.cached_list.get_or_insert_with(|| {
+            let current = self.current.get(hash).map(|list| list.content.to_vec());
+            let content = current.unwrap_or_else(|| self.retained[hash].content.clone());
+            (Tree::build(&content), content)
+        });
         let mut encoded_chunk = Vec::new();
-        let tree = self.cached_tree.get_or_insert_with(|| Tree::build(content));
         tree.append_chunk(content, index, &mut encoded_chunk);
         Some(encoded_chunk)
     }
@@ -118,7 +121,7 @@ impl Lists {
     /// Returns whether `list` has the files of the oldest edition of its series, which is the served one.
     fn repeats_oldest(&self, list: &DepositList) -> bool {
         let oldest = &self.current[&self.histories[&list.into()].oldest];
-        oldest.file.hash != list.file.hash && oldest.members == list.members
+        oldest.file.hash != list.file.hash && oldest.list_members() == list.list_members()
     }
 
     /// Returns the first edition of each title that the target of the redirect `file` has signed.
@@ -160,13 +163,13 @@ impl DepositStore {
             let hash = list.file.hash;
             let history = History { oldest: hash, newest: hash };
             self.lists.histories.entry((&list).into()).or_insert(history).newest = hash;
-            let is_own_collection = list.directory.is_some() && !list.members.is_empty();
-            if !is_own_collection && !self.lists.retained.contains_key(&hash) {
+            if !list.is_own_collection() && !self.lists.retained.contains_key(&hash) {
+                let members = list.list_members();
                 let retained = RetainedList {
                     file: list.file.clone(),
                     content: list.content.to_vec(),
-                    location: self.locate_list(&list),
-                    members: list.members.clone(),
+                    location: self.locate_list(&list, &members),
+                    members,
                 };
                 changes.put(RETAINED_LISTS, &hash, &retained);
                 self.lists.retained.insert(hash, retained);
@@ -177,8 +180,8 @@ impl DepositStore {
         }
         for (hash, list) in self.lists.current.iter().filter(|(_, list)| is_catalog(&list.file)) {
             let is_newest = self.lists.is_newest(hash);
-            for shard in &list.members {
-                *self.lists.shards.entry(*shard).or_default() |= is_newest;
+            for shard in list.list_members() {
+                *self.lists.shards.entry(shard).or_default() |= is_newest;
             }
         }
         // After a failure and a restart, only the custodian has a list that was replaced meanwhile.
@@ -215,7 +218,7 @@ impl DepositStore {
         let kind = FileKind::from_name(&list.file.name);
         let members = match kind {
             FileKind::Statement => self.lists.list_redirect_targets(&list.file),
-            _ => list.members.clone(),
+            _ => list.list_members(),
         };
         let mut replaces = list.replaces.clone();
         if kind == FileKind::Statement {
@@ -225,7 +228,7 @@ impl DepositStore {
         let file = LibraryFile {
             file: list.file.clone(),
             kind,
-            location: self.locate_list(list),
+            location: self.locate_list(list, &members),
             members,
             replaces,
         };
@@ -247,9 +250,9 @@ impl DepositStore {
         })
     }
 
-    fn locate_list(&self, list: &DepositList) -> Vec<u8> {
+    fn locate_list(&self, list: &DepositList, members: &[ContentHash]) -> Vec<u8> {
         let Some(directory) = &list.directory else { return Vec::new() };
-        let entries = list.members.iter().filter_map(|hash| self.sources.library.find_entry(hash));
+        let entries = members.iter().filter_map(|hash| self.sources.library.find_entry(hash));
         Location::encode(directory, entries.map(|entry| entry.file))
     }
 
@@ -320,9 +323,9 @@ impl DepositStore {
     pub fn withdraw_deleted_members(&self, hashes: &[ContentHash]) -> Result<bool, Error> {
         let library = &self.sources.library;
         let members: HashSet<_> =
-            self.lists.current.values().flat_map(|list| &list.members).collect();
+            self.lists.current.values().flat_map(DepositList::list_members).collect();
         let mut is_saved = true;
-        for hash in hashes.iter().filter(|hash| members.contains(hash)) {
+        for hash in hashes.iter().filter(|hash| members.contains(*hash)) {
             if library.find_entry(hash).is_some_and(|entry| entry.state == EntryState::Missing) {
                 is_saved &= library.withdraw_content(hash)?.is_saved;
             }

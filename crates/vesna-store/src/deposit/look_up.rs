@@ -52,12 +52,15 @@ impl DepositorStorage for DepositStore {
         header: &DepositorHeader,
         records: &[(DepositId, &Record)],
     ) -> io::Result<()> {
-        let mut changes = Changeset::default();
-        changes.put(DEPOSITOR, &(), header);
-        for &(id, record) in records {
-            changes.put(RECORDS, &(id, record.key()), record);
-        }
-        self.commit(changes)?;
+        let build_batches = || {
+            let mut header_changes = Changeset::default();
+            header_changes.put(DEPOSITOR, &(), header);
+            let batches = Changeset::build_batches(records, |changes, &(id, record)| {
+                changes.put(RECORDS, &(id, record.key()), record);
+            });
+            std::iter::once(header_changes).chain(batches).map(Ok)
+        };
+        self.directory.commit_batches(build_batches).map_err(super::convert_error)?;
         super::recovery::update_document(&self.directory);
         let has_custodian = header.custodian().is_some();
         self.sources.has_custodian.store(has_custodian, Ordering::SeqCst);

@@ -161,17 +161,13 @@ pub fn seal_archive(plaintext: &[u8], passphrase: &str, path: &Path) -> Result<V
     seal_file(Format::ARCHIVE, ARCHIVE_LABEL, plaintext, passphrase, path)
 }
 
-/// Like [`seal_archive`], for a backup.
-pub fn seal_backup(plaintext: &[u8], passphrase: &str, path: &Path) -> Result<Vec<u8>, Error> {
-    seal_file(Format::BACKUP, ARCHIVE_LABEL, plaintext, passphrase, path)
-}
-
-/// Returns whether `content` starts as a result of [`seal_archive`] or [`seal_backup`] does.
+/// Returns whether `content` starts as a result of [`seal_archive`] or a backup does.
 pub fn is_archive(content: &[u8]) -> bool {
     Format::ARCHIVE.has_kind(content) == Some(true)
 }
 
-/// Reverses [`seal_archive`] or [`seal_backup`] for the `content` that was read from `path`.
+/// Reverses [`seal_archive`] for the `content` that was read from `path`. A backup up to version 3
+/// has the same form.
 pub fn unseal_archive(
     content: &[u8],
     passphrase: &str,

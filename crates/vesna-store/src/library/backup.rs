@@ -15,7 +15,7 @@ use super::state::{
 };
 use crate::directory::StateReader;
 use crate::publisher_key::PublisherKey;
-use crate::{Changeset, DataDirectory, Error, Snapshot};
+use crate::{BackupWriter, Changeset, DataDirectory, Error, Snapshot};
 
 /// What the user has left out, and the redirects and revocations that the node knows or offers.
 #[derive(Default, Serialize, Deserialize)]
@@ -35,15 +35,25 @@ pub struct LibraryBackup {
 impl LibraryBackup {
     /// Reads it from a data directory.
     pub fn read(reader: &StateReader) -> Result<Self, Error> {
+        Self::export(reader, None)
+    }
+
+    /// Like [`Self::read`]. With a `writer`, the exclusions go there in place of the result.
+    pub fn export(reader: &StateReader, writer: Option<&mut BackupWriter>) -> Result<Self, Error> {
         let rows = reader.read_tables(&[PUBLICATIONS.name()])?.load_rows(PUBLICATIONS)?;
         let mut backup = Self {
             publications: select_waiting(rows.into_iter().flat_map(|((), all)| all)),
-            rows: reader.read_tables(&BACKUP_TABLES)?,
+            rows: reader.export_tables(&BACKUP_TABLES, EXCLUSIONS, writer, drop)?,
             restrictions: None,
             statements: StatementBackup::read(reader)?,
         };
         backup.add_rows(build_former_shares(&reader.read_tables(&former_shares::TABLE_NAMES)?)?);
         Ok(backup)
+    }
+
+    /// Takes from `rows` what [`Self::export`] gave to its writer.
+    pub fn take_exported_rows(&mut self, rows: &mut Snapshot) {
+        self.rows.take_table(EXCLUSIONS, rows);
     }
 
     /// Adds the restrictions of `current`, the library that the restore replaces.

@@ -6,6 +6,7 @@
 
 mod adoption;
 mod backup;
+mod content;
 mod correction;
 mod creation;
 mod deposit;
@@ -186,7 +187,7 @@ impl Library {
     /// renamed since.
     pub(super) fn is_listed_path(&self, path: &Path) -> bool {
         self.get_offerings().iter().filter(|offering| offering.is_own()).any(|offering| {
-            let mut members = offering.iter_collections().flatten().flat_map(|list| &list.members);
+            let mut members = offering.iter_all_members();
             offering
                 .path()
                 .is_some_and(|root| members.any(|member| root.join(&member.path).starts_with(path)))

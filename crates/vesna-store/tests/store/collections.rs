@@ -82,10 +82,16 @@ fn read_history(fixture: &Fixture) -> Vec<(u64, usize, Value)> {
     let snapshot = SealedSnapshot::read(&fixture.get_path("data"), &[COLLECTIONS.name()]);
     let (_, record) =
         snapshot.unwrap().open(None).unwrap().load_rows(COLLECTIONS).unwrap().remove(0);
-    let editions =
-        record["earlier_editions"].as_array().unwrap().iter().chain([&record["edition"]]);
+    let earlier = &record["earlier_editions"];
+    let editions = earlier["editions"].as_array().into_iter().flatten().chain([&record["edition"]]);
+    let get_segment =
+        |index: &Value| earlier["segments"][index.as_u64().unwrap() as usize].as_str().unwrap();
     let describe_edition = |edition: &Value| {
-        let content = hex::decode(edition["content"].as_str().unwrap()).unwrap();
+        let text = match edition["content"].as_array() {
+            Some(indexes) => indexes.iter().map(get_segment).collect(),
+            None => edition["content"].as_str().unwrap().to_owned(),
+        };
+        let content = hex::decode(text).unwrap();
         let Collection { serial, members, .. } = Collection::parse(&content).unwrap();
         (serial, members.len(), edition["replaces"].clone())
     };

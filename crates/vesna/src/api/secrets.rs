@@ -1,16 +1,20 @@
 //! The routes that protect, copy or destroy the data directory.
 #![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
+use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::StatusCode;
+use axum::body::Body;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use vesna_node::Node;
-use vesna_store::DownloadInventory;
+use vesna_store::{DownloadInventory, Spool};
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
@@ -23,6 +27,8 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a wipe waits for a request that changes the directory, such as one that encrypts it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+const BACKUP_BLOCK_LEN: u64 = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct PassphraseState {
@@ -102,8 +108,11 @@ async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> J
 }
 
 /// `request.new` is the passphrase of the backup.
-async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<Backup> {
-    run_to_completion(move || {
+async fn export_backup(
+    app: App,
+    Input(request): Input<PassphraseRequest>,
+) -> Result<Response, ApiError> {
+    let Json(content) = run_to_completion(move || {
         let (directory, current) = (app.data_directory.blocking_lock(), request.current.as_deref());
         let settings =
             crate::config::read_complete_text(&directory).map_err(crate::config::convert_error)?;
@@ -113,9 +122,30 @@ async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> Js
             &request.new,
             Some(settings),
         )?;
-        Ok(Backup { content })
+        Ok(content)
     })
-    .await
+    .await?;
+    Ok(stream_backup(content))
+}
+
+/// Sends `content` as the JSON of a [`Backup`]. An error ends the body short of its `Content-Length`.
+fn stream_backup(content: Spool) -> Response {
+    let [prefix, suffix] = [r#"{"content":""#, r#""}"#];
+    let body_len = 2 * content.get_len() + (prefix.len() + suffix.len()) as u64;
+    let read_block = |mut content: Spool| {
+        let mut block = Vec::new();
+        content.by_ref().take(BACKUP_BLOCK_LEN).read_to_end(&mut block)?;
+        io::Result::Ok((!block.is_empty()).then(|| (hex::encode(block), content)))
+    };
+    let blocks = stream::try_unfold(content, move |content| async move {
+        tokio::task::spawn_blocking(move || read_block(content)).await?
+    });
+    let [prefix, suffix] = [prefix, suffix].map(|text| stream::iter([Ok(text.to_owned())]));
+    let headers = [
+        (header::CONTENT_TYPE, "application/json".to_owned()),
+        (header::CONTENT_LENGTH, body_len.to_string()),
+    ];
+    (headers, Body::from_stream(prefix.chain(blocks).chain(suffix))).into_response()
 }
 
 async fn list_saved_files(app: App) -> JsonResult<DownloadInventory> {

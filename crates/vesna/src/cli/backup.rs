@@ -63,10 +63,8 @@ pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -
     let settings = config::read_complete_text(data_directory)?;
     let content =
         vesna_node::export_backup(data_directory, passphrase, &backup_passphrase, Some(settings))?;
-    file.save(&content)?;
-    drop(content);
-    let saved = OpenedBackup::open(&read_backup_file(&path)?, &path, &backup_passphrase)?;
-    if let Some(key) = saved.get_publishing_key() {
+    let saved = file.save_stream(content)?;
+    if let Some(key) = vesna_node::check_backup(saved, &path, &backup_passphrase)? {
         // After a failure, as on a full disk, the node only goes on asking for a backup.
         match Client::connect(data_directory) {
             Ok(client) => _ = client.post::<()>("backup/confirm", &BackupConfirmation { key }),

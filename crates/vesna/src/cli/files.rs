@@ -33,6 +33,12 @@ impl NewFile {
         Ok(())
     }
 
+    /// Like [`Self::save`], for content that authenticates itself. The caller reads the result back.
+    pub(super) fn save_stream(self, content: impl Read) -> Result<File> {
+        let result = vesna_store::create_file_from(&self.0, content);
+        result.and_then(|()| File::open(&self.0)).with_context(|| self.describe_failure())
+    }
+
     fn describe_failure(&self) -> String {
         format!("cannot write {}", self.0.display())
     }

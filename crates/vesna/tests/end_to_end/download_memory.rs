@@ -9,10 +9,10 @@ use crate::harness::{TestNode, start_line};
 use crate::secrets::start_encrypted_node;
 
 /// What remains of the bound of 50 MB beside the pages of a release binary.
-const MAX_ANONYMOUS_BYTES: usize = 30_000_000;
+pub(crate) const MAX_ANONYMOUS_BYTES: usize = 30_000_000;
 
 /// Returns the peak of the node's memory, without the pages of the binary.
-fn read_peak_bytes(node: &TestNode) -> usize {
+pub(crate) fn read_peak_bytes(node: &TestNode) -> usize {
     let status =
         std::fs::read_to_string(format!("/proc/{}/status", node.get_process_id())).unwrap();
     let [peak_kib, file_kib] = ["VmHWM:", "RssFile:"].map(|name| {

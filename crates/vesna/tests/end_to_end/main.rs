@@ -24,6 +24,8 @@ mod demo;
 mod deposit_commands;
 mod deposit_editions;
 mod deposit_faults;
+#[cfg(target_os = "linux")]
+mod deposit_memory;
 mod deposit_origins;
 mod deposit_reports;
 mod deposit_restores;

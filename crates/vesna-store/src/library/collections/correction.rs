@@ -34,32 +34,35 @@ impl Library {
         {
             return Ok(Vec::new());
         }
-        let mut lists = Vec::new();
-        let signed_editions = (previous.iter_collections().flatten())
-            .filter(|listed| listed.publisher_key.is_some() && listed.title == title);
-        for listed in signed_editions.skip_while(|listed| is_current(listed)) {
-            let corrected_members = select_current_versions(listed, members);
-            lists.retain(|(_, earlier_members)| *earlier_members != corrected_members);
-            if (1..members.len()).contains(&corrected_members.len()) {
-                lists.push((listed, corrected_members));
+        let mut selections = Vec::new();
+        let signed_editions = (previous.iter_collections().enumerate())
+            .filter_map(|(index, listed)| Some((index, listed?)))
+            .filter(|(_, listed)| listed.publisher_key.is_some() && listed.title == title);
+        for (index, listed) in signed_editions.skip_while(|(_, listed)| is_current(listed)) {
+            let selection = select_current_versions(&listed, members);
+            selections.retain(|(_, earlier_selection)| *earlier_selection != selection);
+            if selection.contains(&true) && selection.contains(&false) {
+                selections.push((index, selection));
             }
         }
-        let mut editions = Vec::new();
-        for (listed, members) in lists {
+        let mut editions = Vec::<StoredEdition>::new();
+        for (index, listed) in previous.iter_collections().enumerate() {
+            let Some((_, selection)) = selections.iter().find(|it| it.0 == index) else { continue };
+            let selected = members.iter().zip(selection).filter(|(_, is_selected)| **is_selected);
+            let members = Vec::from_iter(selected.map(|(member, _)| member.clone()));
             let Signer { key, serial } = self.reserve_edition(title)?;
-            let edition = Edition::sign_files(&key, serial, title, &members, Some(listed))?;
-            editions.push(StoredEdition::from(&edition));
+            let edition = Edition::sign_files(&key, serial, title, &members, listed.as_deref())?;
+            let mut edition = StoredEdition::from(&edition);
+            edition.content.share_segments(editions.last().map(|last| &last.content));
+            editions.push(edition);
         }
         Ok(editions)
     }
 }
 
-/// Returns those of `members` that have the content of a file of `listed`, or the path of one whose
-/// content is gone.
-fn select_current_versions(
-    listed: &Collection,
-    members: &[CollectionMember],
-) -> Vec<CollectionMember> {
+/// Returns for each of `members` whether it has the content of a file of `listed`, or the path of one
+/// whose content is gone.
+fn select_current_versions(listed: &Collection, members: &[CollectionMember]) -> Vec<bool> {
     let current_hashes: HashSet<_> = members.iter().map(|member| member.hash).collect();
     let (mut kept_hashes, mut replaced_paths) = (HashSet::new(), HashSet::new());
     for member in &listed.members {
@@ -70,9 +73,6 @@ fn select_current_versions(
         }
     }
     (members.iter())
-        .filter(|member| {
-            kept_hashes.contains(&member.hash) || replaced_paths.contains(&member.path)
-        })
-        .cloned()
+        .map(|member| kept_hashes.contains(&member.hash) || replaced_paths.contains(&member.path))
         .collect()
 }

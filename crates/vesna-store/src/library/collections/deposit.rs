@@ -1,12 +1,12 @@
 //! The collections, catalogs and statements as a deposit sees them.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use vesna_proto::mirror::Catalog;
 use vesna_proto::{ContentHash, FileInfo};
 
+use super::content::EditionContent;
 use super::offering::Offering;
 use super::record::StoredEdition;
 use super::storage::Ending;
@@ -16,14 +16,35 @@ use crate::{Collection, Edition, Error};
 /// An edition of a collection or a catalog, or a statement.
 pub(crate) struct DepositList {
     pub(crate) file: FileInfo,
-    pub(crate) content: Arc<[u8]>,
+    pub(crate) content: EditionContent,
     /// The directory of a collection.
     pub(crate) directory: Option<PathBuf>,
-    /// The files of the user's own collection, or the shards of a catalog.
-    pub(crate) members: Vec<ContentHash>,
+    /// Whether the user has made it. Only then does it have members.
+    is_own: bool,
     /// The hashes that this edition had before withdrawals took files out of it.
     pub(crate) replaces: Vec<ContentHash>,
     pub(crate) state: ListState,
+}
+
+impl DepositList {
+    pub(crate) fn is_own_collection(&self) -> bool {
+        self.is_own && self.directory.is_some()
+    }
+
+    pub(crate) fn parse_collection(&self) -> Option<Collection> {
+        Collection::parse(&self.content.to_vec()).ok()
+    }
+
+    /// Parses the files of the user's own collection, or the shards of a catalog.
+    pub(crate) fn list_members(&self) -> Vec<ContentHash> {
+        let members = match self.directory {
+            _ if !self.is_own => None,
+            Some(_) => (self.parse_collection())
+                .map(|listed| listed.members.iter().map(|member| member.hash).collect()),
+            None => list_shards(&self.content.to_vec()),
+        };
+        members.unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,9 +69,12 @@ impl Library {
                 lists.extend(offering.files.iter().enumerate().map(|(index, served)| {
                     DepositList {
                         file: served.file.clone(),
-                        content: served.content.clone(),
+                        content: match index {
+                            0 => offering.record.edition.content.clone(),
+                            _ => served.content[..].into(),
+                        },
                         directory: offering.record.path.clone().filter(|_| index == 0),
-                        members: Vec::new(),
+                        is_own: false,
                         replaces: Vec::new(),
                         state: ListState::Complete,
                     }
@@ -62,10 +86,10 @@ impl Library {
 
     /// Returns whether a file of the user's own collection `list` is offered now, but not at its path.
     pub(crate) fn has_moved_member(&self, list: &DepositList) -> bool {
-        let Some(root) = list.directory.as_ref().filter(|_| !list.members.is_empty()) else {
+        let Some(root) = list.directory.as_ref().filter(|_| list.is_own) else {
             return false;
         };
-        let Ok(listed) = Collection::parse(&list.content) else { return false };
+        let Some(listed) = list.parse_collection() else { return false };
         listed.members.iter().any(|member| {
             !self.is_complete(root, std::slice::from_ref(member))
                 && self
@@ -76,25 +100,21 @@ impl Library {
 
     fn append_own_editions(&self, offering: &Offering, lists: &mut Vec<DepositList>) {
         for (edition, listed) in offering.record.iter_editions().zip(offering.iter_collections()) {
-            let (members, state) = match offering.path().zip(listed) {
-                Some((root, listed)) => (
-                    listed.members.iter().map(|member| member.hash).collect(),
-                    if self.is_outdated(offering, root, listed) {
-                        ListState::Hidden
-                    } else if self.is_complete(root, &listed.members) {
-                        ListState::Complete
-                    } else {
-                        ListState::Incomplete
-                    },
-                ),
-                None => (list_shards(&edition.content).unwrap_or_default(), ListState::Complete),
+            let state = match offering.path().zip(listed.as_deref()) {
+                Some((root, listed)) if self.is_outdated(offering, root, listed) => {
+                    ListState::Hidden
+                }
+                Some((root, listed)) if !self.is_complete(root, &listed.members) => {
+                    ListState::Incomplete
+                }
+                _ => ListState::Complete,
             };
             let is_newest = edition.file.hash == offering.record.edition.file.hash;
             lists.push(DepositList {
                 file: if is_newest { offering.files[0].file.clone() } else { edition.file.clone() },
-                content: edition.content[..].into(),
+                content: edition.content.clone(),
                 directory: offering.record.path.clone(),
-                members,
+                is_own: true,
                 replaces: edition.replaces.clone(),
                 state,
             });

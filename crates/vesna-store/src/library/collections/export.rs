@@ -80,7 +80,7 @@ impl Library {
         resolution.edition = newest.announcement.clone();
         let manifest = Manifest {
             resolution,
-            content: newest.record.edition.content.clone(),
+            content: newest.record.edition.content.to_vec(),
             collection: collection.clone(),
             key: signed_link.key,
             omitted_indexes: BTreeSet::new(),
@@ -130,9 +130,9 @@ impl Library {
         let editions = self.list_stored_editions(&signed_link);
         let (content, newest) = match editions.last() {
             Some((stored, listed)) if listed.serial > collection.serial => {
-                (&stored.record.edition.content, listed)
+                (stored.record.edition.content.to_vec(), listed)
             }
-            _ => (&manifest.content, collection),
+            _ => (manifest.content.clone(), collection),
         };
         let (serial, hashes) = (self.list_followed_hashes(&signed_link, newest.serial))
             .unwrap_or_else(|| (newest.serial, list_hashes(&newest.members)));
@@ -143,7 +143,7 @@ impl Library {
             return Err(ExportError::ExportSuperseded { title: collection.title.clone() }.into());
         }
         let publisher = self.find_publisher_name(*key);
-        Ok(ImportPlan { resolution, content: content.clone(), members, publisher })
+        Ok(ImportPlan { resolution, content, members, publisher })
     }
 
     /// Fails unless the key of `signed_link` signs for that link and for that of `resolution`.

@@ -69,7 +69,7 @@ impl Library {
         let mut records = offerings.iter().map(|offering| &offering.record);
         let record =
             records.find(|record| record.is_in_downloads() && record.edition.file.hash == *hash)?;
-        Some(record.edition.content.clone())
+        Some(record.edition.content.to_vec())
     }
 
     /// Returns whether the user has made the collection with `hash`.

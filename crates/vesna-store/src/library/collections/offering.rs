@@ -1,5 +1,7 @@
 //! One stored collection or edition, with what is derived from it to answer queries.
 
+use std::borrow::Cow;
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +10,7 @@ use parking_lot::Mutex;
 use vesna_proto::tree::Tree;
 use vesna_proto::{FileInfo, Locator, Tags, Term, terms};
 
-use super::record::{Origin, Record};
+use super::record::{Origin, Record, StoredEdition};
 use crate::collection::is_forbidden_in_path;
 use crate::legacy_text::decode_names;
 use crate::library::names;
@@ -18,8 +20,8 @@ pub(super) struct Offering {
     pub(super) record: Record,
     pub(super) announcement: Option<Announcement>,
     pub(super) collection: Option<Collection>,
-    /// One element for each of the record's earlier editions. A catalog has no list of files.
-    pub(super) earlier_collections: Vec<Option<Collection>>,
+    /// The members that only the record's earlier editions have, once each.
+    former_members: Vec<CollectionMember>,
     /// The record's newest edition, and then its statements.
     pub(super) files: Vec<Arc<ServedFile>>,
     /// The restriction, and the revision of the rules when that was found.
@@ -35,7 +37,13 @@ pub(super) struct ServedFile {
 }
 
 impl Offering {
-    pub(super) fn new(record: Record) -> Arc<Self> {
+    pub(super) fn new(mut record: Record) -> Arc<Self> {
+        if !record.earlier_editions.is_empty() {
+            let mut pool = HashSet::new();
+            for edition in record.earlier_editions.iter_mut().chain([&mut record.edition]) {
+                edition.content.intern_segments(&mut pool);
+            }
+        }
         let edition = &record.edition;
         let announcement = Announcement::from_file(&edition.file);
         // A stored description of format 1 lacks the words of its stable link.
@@ -43,14 +51,13 @@ impl Offering {
         let statements = (record.statements.iter())
             .filter_map(|statement| Edition::from_statement(statement.clone()).ok())
             .map(|edition| (edition.announcement.to_file_info(), edition.content));
-        let files = [(file, edition.content[..].into())].into_iter().chain(statements);
-        let earlier_editions = record.earlier_editions.iter();
+        let content: Arc<[u8]> = edition.content.to_vec().into();
+        let collection = Collection::parse(&content).ok();
+        let files = [(file, content)].into_iter().chain(statements);
         Arc::new(Self {
             announcement,
-            collection: Collection::parse(&edition.content).ok(),
-            earlier_collections: earlier_editions
-                .map(|earlier| Collection::parse(&earlier.content).ok())
-                .collect(),
+            former_members: list_former_members(&record, collection.as_ref()),
+            collection,
             files: files.map(|(file, content)| Arc::new(ServedFile::new(file, content))).collect(),
             cached_restriction: Mutex::new(None),
             record,
@@ -73,10 +80,29 @@ impl Offering {
         self.collection.as_ref().map_or(&[], |collection| &collection.members)
     }
 
-    /// Returns the list of files of each edition, in the order of [`Record::iter_editions`].
-    pub(super) fn iter_collections(&self) -> impl Iterator<Item = Option<&Collection>> {
-        self.earlier_collections.iter().chain([&self.collection]).map(Option::as_ref)
+    /// Returns each pair of a path and a hash that any edition has.
+    pub(super) fn iter_all_members(&self) -> impl Iterator<Item = &CollectionMember> {
+        self.members().iter().chain(&self.former_members)
     }
+
+    /// Returns the list of files of each edition, in the order of [`Record::iter_editions`]. It
+    /// parses the earlier ones one at a time, since together they may not fit in memory.
+    pub(super) fn iter_collections(&self) -> impl Iterator<Item = Option<Cow<'_, Collection>>> {
+        let earlier = self.record.earlier_editions.iter().map(StoredEdition::parse_collection);
+        earlier.map(|it| it.map(Cow::Owned)).chain([self.collection.as_ref().map(Cow::Borrowed)])
+    }
+}
+
+fn list_former_members(record: &Record, newest: Option<&Collection>) -> Vec<CollectionMember> {
+    if record.earlier_editions.is_empty() {
+        return Vec::new();
+    }
+    let members = newest.into_iter().flat_map(|listed| &listed.members);
+    let mut known: HashSet<_> = members.map(|member| (member.hash, member.path.clone())).collect();
+    (record.earlier_editions.iter().filter_map(StoredEdition::parse_collection))
+        .flat_map(|listed| listed.members)
+        .filter(|member| known.insert((member.hash, member.path.clone())))
+        .collect()
 }
 
 impl ServedFile {

@@ -36,8 +36,13 @@ impl Library {
         {
             editions.extend(newest.take());
             if let Some(listed) = listed.filter(|listed| self.can_sign_again(offering, listed)) {
-                let members = self.list_remaining_members(root, listed);
-                newest = self.revise_edition(old, listed, &members, &mut last_serial)?;
+                let members = self.list_remaining_members(root, &listed);
+                newest = self.revise_edition(old, &listed, &members, &mut last_serial)?;
+            }
+            if let Some(edition) = &mut newest {
+                edition
+                    .content
+                    .share_segments(editions.last().into_iter().chain([old]).map(|it| &it.content));
             }
             match &mut newest {
                 Some(edition) => edition.replaces.append(&mut replaced_hashes),
@@ -94,15 +99,14 @@ impl Library {
     /// Returns the index of the first edition that would lose to an earlier one of its link, which
     /// an old disk has signed before it knew of this one.
     fn find_outranked_index(&self, offering: &Offering) -> Option<usize> {
-        let lists = Vec::from_iter(offering.iter_collections());
-        (1..lists.len()).find(|&index| {
-            lists[index].is_some_and(|listed| {
-                let outranks = |earlier: &&Collection| {
-                    earlier.serial >= listed.serial.max(1)
-                        && earlier.to_stable_link() == listed.to_stable_link()
-                };
-                lists[..index].iter().flatten().any(outranks)
-                    && self.can_sign_again(offering, listed)
+        let mut earlier_editions = Vec::new();
+        offering.iter_collections().position(|listed| {
+            listed.is_some_and(|listed| {
+                let link = listed.to_stable_link();
+                let is_outranked = (earlier_editions.iter())
+                    .any(|(serial, other)| *serial >= listed.serial.max(1) && *other == link);
+                earlier_editions.push((listed.serial, link));
+                is_outranked && self.can_sign_again(offering, &listed)
             })
         })
     }

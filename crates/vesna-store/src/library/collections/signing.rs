@@ -1,5 +1,6 @@
 //! What the user's key signs besides collections: catalogs, redirects and its revocation.
 
+use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -233,7 +234,7 @@ impl Offering {
     }
 
     pub(super) fn to_edition(&self) -> Option<Edition> {
-        Edition::new(self.get_own()?.clone(), &self.record.edition.content[..]).ok()
+        Edition::new(self.get_own()?.clone(), self.record.edition.content.to_vec()).ok()
     }
 
     /// Returns the newest edition under the key of `signer`, if it is the user's own.
@@ -255,7 +256,8 @@ impl Offering {
         let old_key = self.get_own().map(|own| own.key);
         let editions = self.record.earlier_editions.iter().zip(self.iter_collections());
         let first_serial = serial.saturating_sub(self.record.earlier_editions.len() as u64).max(1);
-        let sign_edition = |((old, listed), serial): ((&StoredEdition, Option<&Collection>), _)| {
+        let sign_edition = |((old, listed), serial): ((&StoredEdition, Option<Cow<'_, _>>), _)| {
+            let listed = listed.as_deref();
             let own = Announcement::from_file(&old.file).filter(|own| Some(own.key) == old_key)?;
             sign_edition_again(old, listed, listed.map_or(&own.title, |it| &it.title), key, serial)
         };
@@ -271,7 +273,8 @@ fn sign_edition_again(
     key: &SigningKey,
     serial: u64,
 ) -> Option<StoredEdition> {
-    let old = Edition::new(Announcement::from_file(&old.file)?, &old.content[..]).ok()?;
+    let old_content = &old.content;
+    let old = Edition::new(Announcement::from_file(&old.file)?, old.content.to_vec()).ok()?;
     let edition = match (listed, old.announcement.kind) {
         (Some(listed), _) => Edition::sign_files(key, serial, title, &listed.members, Some(listed)),
         (None, EditionKind::Catalog) => {
@@ -279,7 +282,9 @@ fn sign_edition_again(
         }
         (None, _) => return None,
     };
-    Some((&edition.ok()?).into())
+    let mut edition = StoredEdition::from(&edition.ok()?);
+    edition.content.share_segments([old_content]);
+    Some(edition)
 }
 
 /// Offers `statement` instead of any other of its key.

@@ -107,14 +107,18 @@ impl Library {
         {
             return restriction;
         }
-        let is_withdrawn = |member| self.check_member(root, member) == MemberState::Withdrawn;
+        let is_withdrawn =
+            |member: &CollectionMember| self.check_member(root, member) == MemberState::Withdrawn;
+        let find_withdrawn_index = || {
+            offering.iter_all_members().find(|member| is_withdrawn(member))?;
+            (offering.iter_collections())
+                .position(|listed| listed.is_some_and(|it| it.members.iter().any(is_withdrawn)))
+        };
         let restriction = if offering.is_own() {
             Restriction {
                 is_outdated: (offering.collection.as_ref())
                     .is_none_or(|listed| self.is_outdated(offering, root, listed)),
-                first_withdrawn_index: (offering.iter_collections()).position(|listed| {
-                    listed.is_some_and(|listed| listed.members.iter().any(is_withdrawn))
-                }),
+                first_withdrawn_index: find_withdrawn_index(),
             }
         } else {
             // A fetched copy of the user's programme is not signed again beside the original.
