@@ -88,6 +88,20 @@ Simulated, on seeds 5 to 7:
 With 375 users, who form no backlog, the uplink has 73% and the downlink 69%. What remains is one locator and one hit for each download, 8 to 9% of those 120 s.
 In `slow-hop`, the fast fetches take 23 to 25 s beside 2,000 circuits, and 24 to 26 s without them.
 
+## Rarer repeats of a congested download's locator
+
+`slow_relay_under_800_downloads_carries_75_percent_verified_bytes` failed after an unrelated change of a timer. It had passed by its seed: 3 of 12 seeds failed before that change, and 4 after it.
+From 60 to 150 s, requests and statuses took 4.9% of the line, hits 2.9%, the flood 1.9% and errors 1.3%.
+
+| Change | Verified, % | Seeds below 75% | Cost |
+| --- | --- | --- | --- |
+| Errors may take 0.1% of the line, and not 0.5% | 74.6 to 76.8 | 2 of 9 | |
+| Shedding to 0.4 statuses for each data cell, and not 0.6 | 74.6 to 77.3 | 1 of 12 | Only 181 downloads run on 25 Mbit/s, which fails the test of a relay's return. |
+| A congested download floods half as often | 76.4 to 77.6 | 0 of 6 | On a mesh, the first other route comes twice as late. |
+| **Its first locator stays, and each further one is 2.5 times as late** | 74.7 to 77.7 | 1 of 12 | A holder that appears meanwhile is found after up to 160 s, and not 64. |
+
+The other figures on this page precede that change.
+
 ## Cost
 
 - An overloaded line serves about 35 downloads in 2 minutes, where 120 had a short turn. The others are `congested`, and get in at random.
