@@ -1,4 +1,4 @@
-# Circuits broke when a better entry came online (a limit of the design)
+# Circuits broke when a better entry came online
 
 ## Found by
 
@@ -22,8 +22,8 @@ again, so a fallback learns nothing new about them. Uploads go on through a fall
 
 Serving open circuits without limit was rejected, because the fallback could keep one open to watch the source's line.
 
-Still open: a route through a removed entry that has no circuit yet times out. An answer would tell the former entry that the file is still
-shared.
+A route through a removed entry that had no circuit yet still timed out, as did one through a fallback after the source's restart. We had thought that an answer would tell the former
+entry that the file is still shared. It does not if it is decided before the ticket is read, so such a route now gets `RouteExpired`. Relays of 0.3.0 pass that on as `LinkDown`.
 
 ## Cost
 
@@ -33,5 +33,5 @@ each circuit.
 ## Test
 
 `entry_that_comes_online_breaks_no_circuit_of_either_end` and `entry_that_is_removed_or_distrusted_gets_no_more_data_and_both_ends_agree`,
-which got `LinkDown`, and `route_through_a_fallback_works_for_10_minutes_and_then_expires_at_both_ends`. The open case is
-`known_issue_unused_route_through_a_removed_entry_gets_no_error`.
+which got `LinkDown`, and `route_through_a_fallback_works_for_10_minutes_and_then_expires_at_both_ends`. The unused routes are in
+`ended_route_is_reported_within_3_s`, and timed out before.

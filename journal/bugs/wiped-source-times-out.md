@@ -1,4 +1,4 @@
-# A source that has lost its keys is reported as a timeout (a limit of the design)
+# A source that has lost its keys was reported as a timeout
 
 ## Found by
 
@@ -14,19 +14,20 @@ An endpoint discards a cell whose route it cannot open.
 
 ## Fix
 
-None. The obvious one was built: like a relay, the endpoint returned `InvalidRoute` in the 12 minutes after its start. The reason was then
+The first block of an endpoint's outermost layer is encrypted under a key from the node's identity, which survives the loss. It has a marker and a tag of the route key. An intact marker
+with an unknown tag gets `InvalidRoute`. Any alteration destroys the marker or keeps the tag, and gets nothing. Only the entry sees that block, so the long-lived key reveals no recorded route.
+
+The obvious fix had failed: like a relay, the endpoint returned `InvalidRoute` in the 12 minutes after its start. The reason was then
 right. But a friend that is no entry changed one bit in the route of a hit, sent a cell through the user's entry, and got the error in 4 of
 4 seeds. A friend sees when the user's node starts, so that confirms the holder. Without its old keys, the source cannot tell an old route
 from an altered one. Limiting the error to a start with new keys would expose every new or restored node in the same way.
 
-An entry could tell them apart, if its client announced a number for its keys that went into the entry's layer. That changes the protocol,
-and was not tried.
-
 ## Cost
 
-A download whose only source was wiped loses up to 13 s, and shows a less exact reason.
+After about one loss in 1,000, a new key has the old tag, and the route still times out. So does a route that 0.3.0 issued. An error has other virtual hops than a circuit, so it gives
+whoever has the route a second sample of its length.
 
 ## Test
 
-`known_issue_source_that_has_lost_its_keys_reports_no_invalid_route` shows the bug.
+`route_to_a_source_that_has_lost_its_keys_is_reported_as_invalid` and `ended_route_is_reported_within_3_s`.
 `source_that_has_just_started_does_not_answer_an_altered_route` fails with the rejected fix.

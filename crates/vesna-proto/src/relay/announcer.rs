@@ -109,7 +109,9 @@ impl Status for EntryStatus {
     }
 
     fn is_urgent(&self, sent: &Self) -> bool {
-        self.max_id != sent.max_id || self.has_other_uplink(sent)
+        self.max_id != sent.max_id
+            || self.holds_replays != sent.holds_replays
+            || self.has_other_uplink(sent)
     }
 
     fn has_drifted(&self, sent: &Self) -> bool {

@@ -48,6 +48,7 @@ fn search_messages() {
         locator_rate: 5,
         is_draining: true,
         is_leaf: true,
+        holds_replays: true,
         sample_bits: 4,
     };
     for (message, channel, fields) in [
@@ -60,7 +61,7 @@ fn search_messages() {
         (
             SearchMessage::EntryStatus(entry_status),
             Channel::ToClient,
-            "82 0000000001 00000002 0000000003 0004 0005 43",
+            "82 0000000001 00000002 0000000003 0004 0005 47",
         ),
         (
             SearchMessage::Attach([Scope::SAMPLE, Scope::LOCATOR].into_iter().collect()),
