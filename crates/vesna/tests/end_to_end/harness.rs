@@ -22,7 +22,7 @@ pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) struct TestNode {
     process: Option<Child>,
     home: PathBuf,
-    clock_offset_days: i32,
+    clock_offset_s: i64,
 }
 
 impl TestNode {
@@ -33,7 +33,7 @@ impl TestNode {
 
     /// Takes over the directory `home`, which is deleted when the node is dropped.
     pub(crate) fn adopt(home: PathBuf) -> Self {
-        Self { process: None, home, clock_offset_days: 0 }
+        Self { process: None, home, clock_offset_s: 0 }
     }
 
     /// Creates and starts a node.
@@ -63,7 +63,9 @@ impl TestNode {
 
     /// Starts the background process of `vesna start`, which takes the passphrase from the page.
     pub(crate) fn run_from_page(&mut self) {
-        self.process = Some(self.build_command(&["start", "--background"]).spawn().unwrap());
+        let mut command = self.build_command(&["start", "--background"]);
+        self.apply_clock_offset(&mut command);
+        self.process = Some(command.spawn().unwrap());
         self.wait_for_endpoint();
     }
 
@@ -120,16 +122,21 @@ impl TestNode {
     /// Shifts the node's wall clock by `offset_days` from its next start. It needs libfaketime.
     #[cfg(target_os = "linux")]
     pub(crate) fn set_clock_offset(&mut self, offset_days: i32) {
-        self.clock_offset_days = offset_days;
+        self.set_clock_offset_s(i64::from(offset_days) * 86_400);
+    }
+
+    #[cfg(target_os = "linux")]
+    pub(crate) fn set_clock_offset_s(&mut self, offset_s: i64) {
+        self.clock_offset_s = offset_s;
         let mut command = Command::new("true");
         self.apply_clock_offset(&mut command);
         assert!(command.output().unwrap().stderr.is_empty(), "libfaketime is not installed");
     }
 
-    fn apply_clock_offset(&self, command: &mut Command) {
-        if self.clock_offset_days != 0 {
+    pub(crate) fn apply_clock_offset(&self, command: &mut Command) {
+        if self.clock_offset_s != 0 {
             command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
-            command.env("FAKETIME", format!("{:+}d", self.clock_offset_days));
+            command.env("FAKETIME", format!("{:+}", self.clock_offset_s));
             command.envs([("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("NO_FAKE_STAT", "1")]);
         }
     }
@@ -158,6 +165,11 @@ impl TestNode {
 
     pub(crate) fn wait_for_exit(&mut self) -> ExitStatus {
         self.process.take().unwrap().wait().unwrap()
+    }
+
+    #[cfg(target_os = "linux")]
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.is_some()
     }
 
     pub(crate) fn get_process_id(&self) -> u32 {

@@ -69,6 +69,8 @@ mod operator;
 mod pending;
 mod privacy;
 #[cfg(target_os = "linux")]
+mod procedures;
+#[cfg(target_os = "linux")]
 mod programme_identity;
 mod programmes;
 mod publications;

@@ -112,7 +112,9 @@ pub(super) fn describe_file(deposited: &DepositedFile) -> String {
         (false, true) => "  (pinned)",
         (false, false) => "",
     };
-    format!("{}  {state:9}  {:>9}  {}{note}", file.hash, format_size(file.size), file.name)
+    let separator = if file.directory.is_empty() { "" } else { "/" };
+    let path = format!("{}{separator}{}", file.directory, file.name);
+    format!("{}  {state:9}  {:>9}  {path}{note}", file.hash, format_size(file.size))
 }
 
 fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
