@@ -47,5 +47,5 @@ A seized key chooses the list, so I went through what an edition can cause besid
 copies a saved file to each further path that lists it, up to 500 times. Both would have bypassed the limits, and now wait for a command. A retracted file keeps its mark, or
 a key that replaces its episodes every hour would have filled `Title (retracted)`. It can still have the user's earlier downloads of that programme moved there.
 
-The limit of one deletion a day protects what may be the last copies from an empty edition. A programme with several episodes a day therefore reaches twice its count, and
-then gets one new episode a day.
+The limit of one deletion a day protects what may be the last copies from an empty edition. A programme with several episodes a day therefore reached twice its count, and
+then got one new episode a day, until [the later episodes could replace each other](bugs/full-prefetch-gets-one-episode-a-day.md).

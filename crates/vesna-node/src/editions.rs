@@ -17,7 +17,9 @@ pub(crate) use self::browse_cache::BrowseCache;
 pub(crate) use self::fetched::FetchedCollections;
 pub use self::listing::{EditionListing, FollowStatus, ListedFile};
 pub use self::prefetch::MAX_KEEP_COUNT;
-pub(crate) use self::prefetch::{PrefetchPlan, find_active_prefetch, record_requests};
+pub(crate) use self::prefetch::{
+    PrefetchPlan, PrefetchedFile, find_active_prefetch, record_requests,
+};
 use crate::channel::Responder;
 use crate::context::Context;
 use crate::resolver::{LookupScope, ResolutionId, Resolved};

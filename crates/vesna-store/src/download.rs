@@ -175,7 +175,7 @@ impl DownloadStore {
     pub(crate) fn rename_files(&mut self, directory: SignedDirectory, targets: Vec<Target>) {
         let operations = self.operations.clone();
         self.renames.submit(directory.id, move || {
-            operations.rename_files(targets);
+            operations.rename_files(&directory.path, targets);
             let conflicts = operations.find_conflicts(&directory);
             operations.report(DownloadEvent::Renamed { id: directory.id, conflicts });
         });

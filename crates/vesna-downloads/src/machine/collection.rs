@@ -370,15 +370,15 @@ impl Downloads {
     }
 
     /// Returns the collections that have the title of `listing` and another key, each with its ID,
-    /// its key, and the stable link by which it was first requested.
+    /// its key, its origin, and the stable link by which it was first requested.
     pub fn iter_namesakes<'a>(
         &'a self,
         listing: &'a Listing,
-    ) -> impl Iterator<Item = (u64, &'a str, Option<&'a str>)> {
+    ) -> impl Iterator<Item = (u64, &'a str, CollectionOrigin, Option<&'a str>)> {
         self.iter_collections().filter_map(|(entry, other)| {
             let key = other.listing.publisher_key.as_deref()?;
             (other.listing.title == listing.title && listing.publisher_key.as_deref() != Some(key))
-                .then_some((entry.id, key, other.request.stable_link.as_deref()))
+                .then_some((entry.id, key, other.origin, other.request.stable_link.as_deref()))
         })
     }
 

@@ -128,7 +128,7 @@ impl DownloadDriver {
     /// Returns the collections under other keys whose links satisfy `opens_edition`, and those links.
     /// The link of a collection is the one by which it was first requested, or else that of its key.
     /// Anyone can redirect a link to a known publisher's key, so that publisher's collection follows
-    /// no stranger's link.
+    /// no stranger's link, even once the publisher has retired that key.
     fn find_redirected_collections(
         &self,
         context: &Context,
@@ -137,13 +137,15 @@ impl DownloadDriver {
     ) -> BTreeMap<u64, String> {
         let library = context.protocol.storage().library();
         let redirected =
-            self.machine.iter_namesakes(&read.listing).filter_map(|(id, key, text)| {
+            self.machine.iter_namesakes(&read.listing).filter_map(|(id, key, origin, text)| {
                 let key = PublisherKey::from_stored(key)?;
                 let requested_link = text.map(|text| text.parse().and_then(Link::into_stable));
-                let link = requested_link.transpose().ok()?.filter(|link| {
-                    library.publishers().find_name(&link.key).is_some()
-                        || library.find_publisher_name(key).is_none()
-                });
+                let is_known = |key| library.publishers().find_name(&key).is_some();
+                let was_verified = origin == CollectionOrigin::KnownPublisher
+                    || is_known(key)
+                    || library.find_publisher_name(key).is_some();
+                let link = requested_link.transpose().ok()?;
+                let link = link.filter(|link| is_known(link.key) || !was_verified);
                 let link = link.unwrap_or_else(|| StableLink::new(key, &read.listing.title));
                 opens_edition(&link).then(|| (id, link.to_string()))
             });

@@ -8,7 +8,9 @@ use vesna_downloads::{NewPrefetch, SeriesId};
 use vesna_store::{Announcement, Follow, Prefetch, PublisherError};
 
 use crate::command::Command;
-use crate::editions::{EditionError, PrefetchPlan, find_active_prefetch, record_requests};
+use crate::editions::{
+    EditionError, PrefetchPlan, PrefetchedFile, find_active_prefetch, record_requests,
+};
 use crate::{
     ContentHash, Download, DownloadState, EditionStatus, Error, FollowStatus, Handle,
     MAX_KEEP_COUNT, Reply, StableLink, get_unix_time,
@@ -41,15 +43,16 @@ impl Handle {
                     return Err(EditionError::UnverifiedPublisher.into());
                 }
                 library.update_prefetch(&link, |prefetch| {
-                    let (requested_hashes, deleted_unix_s) = (prefetch.take())
+                    let (requested_hashes, deleted_unix_s, replacements) = (prefetch.take())
                         .map_or_else(Default::default, |old| {
-                            (old.requested_hashes, old.deleted_unix_s)
+                            (old.requested_hashes, old.deleted_unix_s, old.replacements)
                         });
                     *prefetch = (keep_count > 0).then_some(Prefetch {
                         keep_count,
                         key,
                         requested_hashes,
                         deleted_unix_s,
+                        replacements,
                     });
                 })?;
                 let follow = library.find_follow(&link).ok_or(PublisherError::NotFollowed)?;
@@ -71,10 +74,14 @@ impl Handle {
             handle.poll_follow(&link)?;
             let Some(step) = handle.plan_prefetch(&link)? else { return Ok(()) };
             let PrefetchStep { follow, edition, series_id, plan } = step;
-            if plan.deleted_id.is_some() {
-                handle.update_prefetch(&link, |own| own.deleted_unix_s = Some(get_unix_time()))?;
+            let mut ids = plan.list_deleted_ids();
+            if !ids.is_empty() {
+                let plan = plan.clone();
+                handle.update_prefetch(&link, move |own| {
+                    plan.record_deletions(own, get_unix_time())
+                })?;
             }
-            let ids = Vec::from_iter(plan.cancelled_ids.into_iter().chain(plan.deleted_id));
+            ids.extend(plan.cancelled_ids);
             (handle.run_when_current(None, move |downloads, context, responder| {
                 downloads.discard_prefetched(context, series_id, &ids);
                 responder.send(Ok(()));
@@ -128,7 +135,7 @@ impl Handle {
         for file in files.extract_if(.., is_read) {
             self.claim_download(file.hash).wait()?;
         }
-        let files = files.into_iter().map(Into::into).collect();
+        let files = files.into_iter().map(PrefetchedFile::read).collect();
         let plan = PrefetchPlan::new(prefetch, &follow.members, files, get_unix_time());
         let has_work = plan != PrefetchPlan::default();
         Ok(has_work.then_some(PrefetchStep { follow, edition, series_id, plan }))

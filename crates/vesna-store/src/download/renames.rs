@@ -10,10 +10,49 @@ use super::destination::Destination;
 use super::operations::Operations;
 use crate::Error;
 
+/// What the name of a changed download gains before its extension.
+const CHANGED_SUFFIX: &str = " (changed)";
+
 impl Operations {
     /// Renames the saved file of each of `targets` to the first free path of its destination. One
     /// that cannot be renamed stays, and is a conflict if it has a signed name.
-    pub(super) fn rename_files(&self, mut targets: Vec<Target>) {
+    ///
+    /// A changed download yields its signed name once the signed content is on the disk too.
+    pub(super) fn rename_files(&self, directory: &Path, mut targets: Vec<Target>) {
+        self.rename_to_free_paths(&mut targets);
+        targets.retain(|target| {
+            self.free_signed_name(directory, target).unwrap_or_else(|error| {
+                tracing::warn!(cause = ?error.kind(), "cannot rename a changed file of a collection");
+                false
+            })
+        });
+        self.rename_to_free_paths(&mut targets);
+    }
+
+    /// Returns whether a changed download had the name of `target` in `directory`, and has left it.
+    fn free_signed_name(&self, directory: &Path, target: &Target) -> Result<bool, Error> {
+        let destination = Destination::resolve(&self.directories, target);
+        let (Some(saved), Some(signed_path)) =
+            (&target.saved_file, destination.iter_paths().next())
+        else {
+            return Ok(false);
+        };
+        if !signed_path.starts_with(directory)
+            || saved.path == signed_path
+            || !self.records.has_content(&saved.path, &target.hash, saved.size)
+        {
+            return Ok(false);
+        }
+        let name = match target.name.rsplit_once('.') {
+            Some((stem, extension)) => format!("{stem}{CHANGED_SUFFIX}.{extension}"),
+            None => format!("{}{CHANGED_SUFFIX}", target.name),
+        };
+        let changed = Destination::resolve(&self.directories, &Target { name, ..target.clone() });
+        let path = changed.iter_paths().find(|path| path.symlink_metadata().is_err());
+        path.map_or(Ok(false), |path| self.records.rename_changed_file(&signed_path, &path))
+    }
+
+    fn rename_to_free_paths(&self, targets: &mut Vec<Target>) {
         // A file whose name was taken has a numbered one until the next pass, as in a swap.
         while !targets.is_empty() {
             let mut has_renamed = false;

@@ -31,13 +31,14 @@ fn unlink_and_restart(node: &mut TestNode, name: &str) {
 }
 
 #[test]
-fn deleted_directory_is_missing_until_all_files_are_requested() {
+fn emptied_directory_is_missing_until_all_files_are_requested() {
     for is_stopped in [false, true] {
         let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
         if is_stopped {
             listener.stop_process();
         }
         fs::remove_dir_all(listener.resolve_path(DIRECTORY)).unwrap();
+        fs::create_dir(listener.resolve_path(DIRECTORY)).unwrap();
         if is_stopped {
             listener.run(&[]);
             listener.wait_for_friends();
@@ -47,6 +48,26 @@ fn deleted_directory_is_missing_until_all_files_are_requested() {
         assert_directory(&listener, &[]);
         listener.expect_success(&["get", &link, "--all"]);
         assert_directory(&listener, FIRST_EDITION);
+    }
+}
+
+#[test]
+fn deleted_directory_returns_only_for_its_link_and_without_its_declined_episodes() {
+    for is_stopped in [false, true] {
+        let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
+        listener.expect_success(&["download", "delete", &find_id(&listener, "01.mp3")]);
+        if is_stopped {
+            listener.stop_process();
+        }
+        fs::remove_dir_all(listener.resolve_path(DIRECTORY)).unwrap();
+        if is_stopped {
+            listener.run(&[]);
+            listener.wait_for_friends();
+        }
+        assert_eq!(list_downloads(&listener)[0]["state"], "missing");
+        assert_directory(&listener, &[]);
+        listener.expect_success(&["get", &get_stable_link(&publisher)]);
+        assert_directory(&listener, &FIRST_EDITION[1..]);
     }
 }
 

@@ -95,15 +95,18 @@ fn each_edition_that_reuses_a_name_retracts_the_earlier_file() {
 }
 
 #[test]
-fn edition_moves_no_edited_episode() {
+fn edited_episode_stays_in_its_directory_and_yields_its_name_to_a_correction() {
     let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
     let edits = [("01.mp3", "edit 1"), ("02.mp3", "edit 2")];
     for (name, content) in edits {
         listener.write_file(&format!("{DIRECTORY}/{name}"), content.as_bytes());
     }
     let link = publish_edition(publisher, &[("01.mp3", "corrected")]);
-    expect_name_conflict(listener, &[&link], "01.mp3");
-    assert_directory(listener, &[edits[0], edits[1], ("01 (2).mp3", "corrected")]);
+    listener.expect_success(&["get", &link]);
+    assert_directory(
+        listener,
+        &[("01 (changed).mp3", "edit 1"), edits[1], ("01.mp3", "corrected")],
+    );
     assert_retracted(listener, &FIRST_EDITION[2..]);
 }
 
@@ -159,7 +162,7 @@ fn deleting_retracted_entries_keeps_the_episodes_that_took_their_names() {
 }
 
 #[test]
-fn damaged_episode_stays_and_its_original_is_saved_beside_it() {
+fn damaged_episode_is_kept_and_yields_its_name_to_the_original() {
     // The first two change the file's stamp. The last is like bit rot, which only a hash finds.
     for (content, options) in [("cut", &[][..]), ("edit 1", &[]), ("rot: 1", &["--all"])] {
         let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
@@ -174,13 +177,16 @@ fn damaged_episode_stays_and_its_original_is_saved_beside_it() {
                 .set_modified(modified_time)
                 .unwrap();
         }
-        expect_name_conflict(
-            listener,
-            &[&[&*get_stable_link(publisher)], options].concat(),
-            "01.mp3",
-        );
-        let saved: Files = &[("01.mp3", content), ("01 (2).mp3", "take 1")];
-        assert_directory(listener, &[saved, &FIRST_EDITION[1..]].concat());
+        let link = get_stable_link(publisher);
+        for _ in 0..2 {
+            listener.expect_success(&[&["get", &link], options].concat());
+            assert_directory(listener, &[&[("01 (changed).mp3", content)], FIRST_EDITION].concat());
+        }
+        // It is still a download, which a wipe finds and only a forced command deletes.
+        let id = find_id(listener, "01 (changed).mp3");
+        listener.expect_failure(&["download", "delete", &id], "--force");
+        listener.expect_success(&["download", "delete", &id, "--force"]);
+        assert_directory(listener, FIRST_EDITION);
     }
 }
 
@@ -513,22 +519,18 @@ fn episode_of_a_cleared_collection_is_found_and_deleted_and_does_not_return() {
 }
 
 #[test]
-fn swapped_episodes_stay_and_fail_the_request_until_they_have_their_names() {
+fn swapped_episodes_are_kept_and_yield_the_signed_names() {
     let files = [("1?.mp3", "take 1"), ("2?.mp3", "take 2")];
     let [listener, publisher] = &start_line();
     let link = publish_edition(publisher, &files);
     listener.expect_success(&["get", &link]);
     let directory = listener.resolve_path(DIRECTORY);
-    let swap_names = || {
-        for (old_name, name) in [("1_.mp3", "x"), ("2_.mp3", "1_.mp3"), ("x", "2_.mp3")] {
-            fs::rename(directory.join(old_name), directory.join(name)).unwrap();
-        }
-    };
-    swap_names();
-    expect_name_conflict(listener, &[&link], "1_.mp3");
-    assert_eq!(listener.read_file(&format!("{DIRECTORY}/2_.mp3")), b"take 1");
-    swap_names();
+    for (old_name, name) in [("1_.mp3", "x"), ("2_.mp3", "1_.mp3"), ("x", "2_.mp3")] {
+        fs::rename(directory.join(old_name), directory.join(name)).unwrap();
+    }
     listener.expect_success(&["get", &link]);
+    let changed = [("1_ (changed).mp3", "take 2"), ("2_ (changed).mp3", "take 1")];
+    assert_directory(listener, &[changed, [("1_.mp3", "take 1"), ("2_.mp3", "take 2")]].concat());
 }
 
 #[test]

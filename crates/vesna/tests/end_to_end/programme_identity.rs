@@ -125,9 +125,34 @@ fn stranger_redirect_retracts_no_verified_episode_that_was_fetched_by_its_hash_l
 }
 
 #[test]
+fn stranger_redirect_retracts_no_verified_episode_after_its_publisher_has_changed_keys() {
+    let [publisher, listener, stranger, accomplice] = &start_line();
+    let root_link = editions::get_stable_link(&publish_episode(publisher, "1.mp3"));
+    let root_path = editions::export_key(publisher);
+    let key = publisher.expect_success(&["publisher", "redirect"]);
+    let forged = publish_episode(accomplice, "forged.mp3");
+    let link = editions::get_stable_link(&publish_episode(stranger, "other.mp3"));
+    listener.expect_success(&["publisher", "add", "Radio", &root_link]);
+    listener.expect_success(&["collection", "show", &root_link]);
+    stranger.expect_success(&["publisher", "redirect", key.trim()]);
+    listener.expect_success(&["get", &link]);
+    let edition = publish_episode(publisher, "2.mp3");
+    listener.expect_success(&["get", edition["link"].as_str().unwrap()]);
+    let import = ["publisher", "import", &root_path, "--replace"];
+    publisher.expect_success(&[&import[..], &editions::KEY_OPTIONS].concat());
+    publisher.expect_success(&["publisher", "redirect"]);
+    listener.expect_success(&["collection", "show", &root_link]);
+    stranger.expect_success(&["publisher", "redirect", forged["publisher_key"].as_str().unwrap()]);
+    listener.expect_success(&["get", &link]);
+    assert_eq!(list_names(listener, "Эфир"), ["1.mp3", "2.mp3"]);
+}
+
+#[test]
 fn restart_keeps_the_intact_copy_of_an_edited_episode() {
     let [mut listener, publisher] = fetch_first_edition(&FIRST_EDITION[..2]);
     listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"take 1, retagged");
+    // In a share, the edited episode keeps its name.
+    listener.expect_success(&["share", "add", DIRECTORY, "--downloads"]);
     let link = get_stable_link(&publisher);
     expect_name_conflict(&listener, &[&link], "01.mp3");
     let expected = [("01.mp3", "take 1, retagged"), ("01 (2).mp3", "take 1"), FIRST_EDITION[1]];

@@ -1,4 +1,4 @@
-//! Renames an intact download. Its record names the new path before the file has it.
+//! Renames a download. Its record names the new path before the file has it.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -31,13 +31,48 @@ impl DownloadRecords {
     ) -> Result<bool, Error> {
         let _checker = self.checker.lock();
         let entry = self.get_entry(old_path);
-        let Some(mut entry) = entry.filter(|own| own.is_saved() && own.record.hash == *hash) else {
+        let Some(entry) = entry.filter(|own| own.is_saved() && own.record.hash == *hash) else {
             return Ok(false);
         };
         let old_state = ObservedFile::read(old_path).add_context("read", old_path)?;
         if !entry.record.check_deletion(old_path, Deletion::Confirmed, || self.is_stopping())? {
             return Ok(false);
         }
+        self.move_recorded_file(old_path, entry, old_state, series_id, path)
+    }
+
+    /// Durably renames the file at `old_path` to `path`, if it is a download that has been changed.
+    /// One in a share stays, since its path may be offered, withdrawn or known to `--auto`.
+    pub(in crate::download) fn rename_changed_file(
+        &self,
+        old_path: &Path,
+        path: &Path,
+    ) -> Result<bool, Error> {
+        let _checker = self.checker.lock();
+        let Some(entry) = self.get_entry(old_path).filter(TrackedRecord::is_saved) else {
+            return Ok(false);
+        };
+        let canonical_path = self.state.read().get_canonical_path(old_path).to_owned();
+        let check =
+            entry.record.check_deletion(old_path, Deletion::Confirmed, || self.is_stopping());
+        if !matches!(check, Err(Error::DownloadChanged { .. }))
+            || !old_path.symlink_metadata().is_ok_and(|metadata| metadata.is_file())
+            || !self.library.list_enclosing_shares(&canonical_path).is_empty()
+        {
+            return Ok(false);
+        }
+        self.move_recorded_file(old_path, entry, None, None, path)
+    }
+
+    /// Moves the file of `entry` and its record. `old_state` is that of a verified file.
+    fn move_recorded_file(
+        &self,
+        old_path: &Path,
+        mut entry: TrackedRecord,
+        old_state: Option<ObservedFile>,
+        series_id: Option<SeriesId>,
+        path: &Path,
+    ) -> Result<bool, Error> {
         let output_directory = entry.record.get_output_directory(old_path);
         let (Ok(relative_path), Some(parent)) =
             (path.strip_prefix(output_directory), path.parent())

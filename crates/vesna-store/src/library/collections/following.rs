@@ -60,8 +60,11 @@ pub struct Prefetch {
     pub key: PublisherKey,
     /// Those of the newest episodes that have been requested. None is requested twice.
     pub requested_hashes: Vec<ContentHash>,
-    /// When an episode was last deleted, in seconds since the Unix epoch.
+    /// When the oldest episode was last deleted, in seconds since the Unix epoch.
     pub deleted_unix_s: Option<u64>,
+    /// The time and the size of each episode that was lately deleted to make space for a newer one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replacements: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use ureq::http::Method;
 use vesna_node::{
-    Download, DownloadError, DownloadFailure, DownloadState, Event, Label, Link, Selection,
-    StallReason,
+    Download, DownloadError, DownloadFailure, DownloadState, Event, Label, Link, Presence,
+    Selection, StallReason,
 };
 
 use crate::api::types::{DownloadBatch, DownloadItem, DownloadList, FriendList};
@@ -85,6 +85,7 @@ impl<'a> Watcher<'a> {
             return Ok(None);
         };
         let mut id = requested_id;
+        let mut may_resume = matches!(item.members, None | Some(Selection::Added));
         loop {
             if let Some(download) = self.find_successor(id)? {
                 let old = &self.downloads[&id].download;
@@ -98,6 +99,16 @@ impl<'a> Watcher<'a> {
                 id = download.id;
                 self.downloads.insert(id, Watched { download, is_removed: false });
                 // The queued events of the successor are older than `download`.
+                self.subscribe_again()?;
+                continue;
+            }
+            if may_resume && is_directory_deleted(&self.downloads[&id].download) {
+                may_resume = false;
+                self.print_notice(
+                    "The collection's directory is gone, so its files are fetched again. If you have \
+                     renamed it, pass its new name to `--output`.",
+                );
+                let _: Download = self.client.post(&format!("downloads/{id}/resume"), &())?;
                 self.subscribe_again()?;
                 continue;
             }
@@ -389,6 +400,15 @@ fn request_batch(
 fn get_path(member: &Download) -> String {
     let name = member.name.clone().unwrap_or_default();
     Label { name, directory: member.directory.clone(), size: None }.to_path()
+}
+
+/// Returns whether `download` is a collection that has no file left and no directory, on a disk that
+/// is present. A repeated link then starts anew, as it does after `download delete`.
+fn is_directory_deleted(download: &Download) -> bool {
+    download.state == DownloadState::Missing
+        && download.presence == Some(Presence::Gone)
+        && download.collection.as_ref().is_some_and(|summary| !summary.is_emptied)
+        && download.path.as_ref().is_some_and(|path| !path.exists())
 }
 
 fn is_resolving(download: &Download) -> bool {
