@@ -62,7 +62,7 @@ export const COLLECTIONS = {
   "follows.keepCount": "Newest episodes to keep",
   "follows.keepNone": "None",
   "follows.keepHint":
-    "They arrive at a random time, usually within an hour, and take up to 2 GB. Vesna deletes one older episode a day, but none that you have requested, played here or changed.",
+    "They arrive at a random time, usually within an hour, and take up to 2 GB. Vesna deletes older episodes, usually one a day, but none that you have requested, played here or changed.",
   "follows.keepWarning":
     "Whoever seizes the publisher's key can put recordings on this computer, and try to trace their transfer. Do not turn this on if you may be watched.",
   "follows.keepSave": "Save",
