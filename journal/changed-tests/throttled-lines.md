@@ -8,5 +8,6 @@
 - Four scripts of `tests/known-issues` passed, and are the four tests of `promises/slow_links.rs` now: `slow_proxy_hides_shared_files`, `weak_relay_behind_a_slow_link_passes_no_search`,
   `long_name_is_never_downloaded_over_a_slow_route` and `long_series_on_an_idle_slow_holder_is_never_found`.
 
-**Second reading.** The successor for 64 kbit/s is as strict. That of the trial is weaker: it lacks a separate policer for TCP with a large burst, which is [still a known issue](../bugs/passed-trial-of-tcp-is-undone.md).
+**Second reading.** The successor for 64 kbit/s is as strict. That of the trial is weaker: it lacks a separate policer for TCP with a large burst, and `link_moves_to_tcp_that_is_three_times_as_fast` does not assert that the link stays there.
+Since [the fix of that case](../bugs/policer-with-a-large-burst-passes-the-trial.md), the successor also runs with buckets of 64, 100 and 128 kB, and the other test asserts that the link comes up only twice.
 No test covers the line that passes a link's round trip to the protocol, or the download of a long name over a slow route.

@@ -85,3 +85,26 @@ def test_moved_friend_is_found_after_a_suspension(network: Network) -> None:
         counter.write(int(time.monotonic() - suspension_time - 1).to_bytes(8, sys.byteorder))
     anna.process.send_signal(signal.SIGCONT)
     wait_for_link(anna, boris)
+
+
+def test_metered_inviter_connects_and_finds_its_moved_friend(network: Network) -> None:
+    anna, boris, _ = start_triangle(network)
+    anna.update_settings(relay=False)
+    make_friends(anna, boris)
+    boris.stop()
+    boris.router.change_public_ip("203.0.113.99")
+    boris.start()
+    wait_until(lambda: count_beacons(boris) > 0, "the friend has sent its beacon")
+    wait_for_link(anna, boris)
+
+
+def test_friend_behind_a_router_dials_again_after_its_proxy_is_removed(network: Network) -> None:
+    anna, boris, _ = start_triangle(network)
+    make_friends(anna, boris)
+    anna.run_vesna("proxy", "set", "127.0.0.1:1080", "--friend", "boris")
+    wait_until(lambda: boris.get_friend(anna)["problem"] == "friend_has_proxy", "Boris is told")
+    boris.router.run("conntrack", "--delete", "--orig-dst", anna.router.public_ip)
+    # The beacons for their first addresses leave within this time.
+    time.sleep(70)
+    anna.run_vesna("proxy", "remove", "--friend", "boris")
+    wait_for_link(anna, boris)

@@ -149,6 +149,9 @@ pub enum OfflineReason {
     /// The friend's node closed the connection, usually to shut down.
     #[error("the friend's node closed the connection")]
     Closed,
+    /// The friend's node closed the connection because its monthly quota is used up.
+    #[error("the friend's monthly quota is used up")]
+    FriendOverQuota,
     /// One end closed the connection because of a malformed message.
     #[error("the connection was closed after a malformed message")]
     Malformed,

@@ -179,6 +179,7 @@ fn with_a_proxy_the_tcp_port_is_closed_except_for_an_onion_service() {
     for (mode, expected) in [
         (TcpMode::Proxied, [false, false]),
         (TcpMode::OnionService, [true, false]),
+        (TcpMode::Closed, [false, false]),
         (TcpMode::Direct, [false, true]),
     ] {
         socket.set_tcp_mode(mode);

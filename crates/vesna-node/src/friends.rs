@@ -258,6 +258,7 @@ impl Friends {
 
     pub(crate) fn set_over_quota(&mut self, context: &mut Context, is_over_quota: bool) {
         if is_over_quota != std::mem::replace(&mut self.is_over_quota, is_over_quota) {
+            context.links.set_over_quota(is_over_quota);
             self.sync_links(context);
         }
     }

@@ -119,13 +119,17 @@ impl Quota {
         if month == usage.month {
             return;
         }
+        // A clock that returns to the earlier date, or to the year after it, was wrong in between.
+        let was_wrong = usage.is_count_inherited
+            && (usage.other_months.first())
+                .is_some_and(|&(origin, _)| (origin..=(origin.0 + 1, origin.1)).contains(&month));
         let index = usage.other_months.iter().position(|other| other.0 == month);
         let remembered_bytes = index.map(|index| usage.other_months.remove(index).1);
         let is_return = usage.is_count_inherited && index == Some(0);
         let kept_bytes = if month < usage.month || is_return { usage.used_bytes } else { 0 };
         let used_bytes = remembered_bytes.unwrap_or(0).max(kept_bytes);
         // An inherited count would be out of date when the wrong clock shows that month again.
-        if !usage.is_count_inherited {
+        if !was_wrong {
             usage.other_months.insert(0, (usage.month, usage.used_bytes));
         }
         usage.is_count_inherited = month < usage.month && index.is_none();
@@ -189,6 +193,20 @@ mod tests {
             quota.set_wall_clock(unix_s);
             assert_eq!(quota.used_bytes(), expected);
             quota.count_traffic(now, 100);
+        }
+    }
+
+    #[test]
+    fn month_that_began_under_a_fast_clock_keeps_its_count_after_another_wrong_clock() {
+        for wrong_unix_s in [0, MONTH_END_UNIX_S + 1, 2 * MONTH_END_UNIX_S, 3 * MONTH_END_UNIX_S] {
+            let now = Instant::now();
+            let mut quota = Quota::new(now, StoredUsage::default());
+            quota.set_wall_clock(2 * MONTH_END_UNIX_S);
+            quota.set_wall_clock(MONTH_END_UNIX_S);
+            quota.count_traffic(now, 700);
+            quota.set_wall_clock(wrong_unix_s);
+            quota.set_wall_clock(MONTH_END_UNIX_S);
+            assert_eq!(quota.used_bytes(), 700, "wrong_unix_s {wrong_unix_s}");
         }
     }
 

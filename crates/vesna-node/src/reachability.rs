@@ -284,7 +284,7 @@ impl Reachability {
     pub(crate) fn handle_link_down(&mut self, context: &Context, link: LinkId) {
         let reason = context.links.get_status(link).and_then(|status| status.offline_reason);
         // A friend that closed the connection looks for us when it starts again.
-        if reason != Some(OfflineReason::Closed) {
+        if !matches!(reason, Some(OfflineReason::Closed | OfflineReason::FriendOverQuota)) {
             let has_moved = self.moved_at.is_some_and(|time| context.now < time + MOVE_PERIOD);
             let trigger = if has_moved { Trigger::OwnChange } else { Trigger::LinkLoss };
             self.beacons.schedule(context.now, link, trigger);

@@ -101,6 +101,11 @@ impl Path {
         self.controller.get_peak().min(uplink.controller.get_peak())
     }
 
+    /// Returns when loss without a queue last lowered the estimate of this link or of the uplink.
+    pub(crate) fn get_queueless_loss_time(&self, uplink: &Uplink) -> Option<Instant> {
+        self.controller.queueless_loss_time.max(uplink.controller.queueless_loss_time)
+    }
+
     /// Returns the estimates of this link and of the uplink, without either owner's limit.
     pub(crate) fn get_estimates(&self, uplink: &Uplink) -> [f64; 2] {
         [self.controller.get_capacity(), uplink.controller.get_capacity()]

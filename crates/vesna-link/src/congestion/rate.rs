@@ -47,6 +47,11 @@ const FOREIGN_QUEUE_EPOCH_COUNT: u8 = 15;
 /// The share of the peak that is the lowest rate while such a queue stands.
 const COMPETING_SHARE: f64 = 0.56;
 
+/// Below this share of the peak, the line itself may have been cut. The rate then rises by this factor
+/// per epoch, so that loss ends the attempt before it has cost a whole window.
+const DEEP_CUT_SHARE: f64 = 0.1;
+const COMPETING_GROWTH: f64 = 1.15;
+
 /// After this many epochs the rate is reduced again, in case the queue has become our own.
 const MAX_COMPETING_EPOCH_COUNT: u8 = 250;
 
@@ -152,6 +157,8 @@ pub(crate) struct RateController {
     losses: LossMeter,
     /// Whether the last epoch had more than random loss.
     pub(crate) is_overflowing: bool,
+    /// When loss without a queue last lowered the capacity, as a policer's does.
+    pub(super) queueless_loss_time: Option<Instant>,
     epoch_start: Instant,
     pub(crate) usage: EpochBytes,
 }
@@ -174,6 +181,7 @@ impl RateController {
             anchor: None,
             losses: LossMeter::new(),
             is_overflowing: false,
+            queueless_loss_time: None,
             epoch_start: now,
             usage: EpochBytes::default(),
         }
@@ -197,7 +205,7 @@ impl RateController {
         let max_factor = if self.busy_epoch_count == PAUSE_PERIOD - 1 { PAUSE_FACTOR } else { 1.0 };
         let drain_time = if self.peak < FAST_RATE { DRAIN_TIME } else { FAST_DRAIN_TIME };
         let rate = self.capacity * (1.0 - excess / drain_time).clamp(MIN_DRAIN_FACTOR, max_factor);
-        if self.is_competing() { rate.max(COMPETING_SHARE * self.peak) } else { rate }
+        if self.is_competing() { rate.max(self.get_competing_rate()) } else { rate }
     }
 
     pub(crate) fn set_estimates(&mut self, capacity: f64, peak: f64) {
@@ -246,6 +254,7 @@ impl RateController {
                 _ if uplink_delay.is_some() => Load::Unknown,
                 Some(overflow) if is_own_loss => {
                     self.handle_overflow(sample, overflow);
+                    self.queueless_loss_time = Some(now);
                     Load::Congested
                 }
                 _ if is_full => Load::Full,
@@ -276,6 +285,15 @@ impl RateController {
 
     fn is_competing(&self) -> bool {
         self.standing_epoch_count >= FOREIGN_QUEUE_EPOCH_COUNT
+    }
+
+    fn get_competing_rate(&self) -> f64 {
+        let step_count = self.standing_epoch_count - FOREIGN_QUEUE_EPOCH_COUNT;
+        let max_rate = match self.capacity < DEEP_CUT_SHARE * self.peak {
+            true => self.capacity * COMPETING_GROWTH.powi(step_count.into()),
+            false => f64::INFINITY,
+        };
+        max_rate.min(COMPETING_SHARE * self.peak)
     }
 
     fn get_threshold(&self) -> f64 {

@@ -95,6 +95,11 @@ impl Uplink {
         self.handshakes.set_limit(self.limit);
     }
 
+    /// Returns how long `len` bytes take at the owner's limit.
+    pub(crate) fn get_limit_delay(&self, len: f64) -> Duration {
+        Duration::from_secs_f64(len / self.limit)
+    }
+
     /// Starts from `rate`, until the first measurement.
     pub(crate) fn set_initial_rate(&mut self, rate: f64) {
         self.controller.set_estimates(rate, rate);

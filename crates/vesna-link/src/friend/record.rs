@@ -30,6 +30,12 @@ pub struct Friend {
     /// Whether the friend has last said that it has a proxy, and so answers no direct dial.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_proxied: bool,
+    /// Whether the friend has closed the last connection because its monthly quota is used up.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_over_quota: bool,
+    /// Whether this record is from a backup, and has not been dialed since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_restored: bool,
     /// Selects each direction's keys, and whose dial wins when both ends dial at once.
     pub(crate) is_inviter: bool,
     /// `None` while the invite is open.
@@ -131,6 +137,8 @@ impl Friend {
             addresses: Vec::new(),
             learned_addresses: Vec::new(),
             is_proxied: false,
+            is_over_quota: false,
+            is_restored: false,
             is_inviter,
             fingerprint: None,
             secret: None,
@@ -150,6 +158,7 @@ impl Friend {
     /// whatever any clock has said. The friend would take them for replays.
     pub fn skip_used_serials(&mut self) {
         self.sent_serial = skip_used_epochs(self.sent_serial);
+        self.is_restored = true;
     }
 
     /// Prepares a stored record for use at the wall clock `now_us`.
@@ -176,6 +185,12 @@ impl Friend {
         let is_new = history.is_new_serial(*highest, serial, now_us);
         history.record_serial(highest, serial, now_us);
         is_new
+    }
+
+    /// Makes the friend's dials and beacons up to `serial`, which a connection has carried, replays.
+    pub(crate) fn record_connection_serial(&mut self, serial: u64, now_us: u64) {
+        self.record_serial(serial, now_us);
+        self.record_beacon_serial(serial, now_us);
     }
 
     /// Ends the invite at the first connection.

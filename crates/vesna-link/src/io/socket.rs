@@ -69,6 +69,8 @@ pub enum TcpMode {
     Proxied,
     /// To Tor's proxy, and from its onion service. The TCP port is open on `127.0.0.1` only.
     OnionService,
+    /// Nowhere. The TCP port is closed.
+    Closed,
 }
 
 /// A TCP connection whose calls fail with `WouldBlock` instead of blocking. Dropping it closes it.

@@ -129,14 +129,16 @@ impl Socket for UdpTcpSocket {
         let mut address = self.get_local_address();
         match mode {
             TcpMode::Direct => {}
-            TcpMode::Proxied => return,
+            TcpMode::Proxied | TcpMode::Closed => return,
             TcpMode::OnionService => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         }
         self.start_listening(bind_tcp_socket(address));
     }
 
     fn has_tcp_port_failed(&self) -> bool {
-        self.mode != TcpMode::Proxied && self.listener.is_none() && self.reserved_port.is_none()
+        !matches!(self.mode, TcpMode::Proxied | TcpMode::Closed)
+            && self.listener.is_none()
+            && self.reserved_port.is_none()
     }
 
     fn defer_tcp_reads(&mut self, deadline: Instant) {

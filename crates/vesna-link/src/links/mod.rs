@@ -34,6 +34,9 @@ use crate::transport::tcp::listener::Listener;
 /// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
 const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
 
+/// Friends are told of a jump of the wall clock by at least this much.
+const MIN_CLOCK_JUMP: Duration = Duration::from_secs(10);
+
 /// Gives the next message on a lane, for one of the links that the predicate accepts.
 ///
 /// A message must not be longer than [`vesna_proto::MAX_MESSAGE_LEN`].
@@ -55,6 +58,7 @@ pub struct Links {
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
     paused_links: Vec<LinkId>,
+    is_over_quota: bool,
     /// In IP bytes per second.
     download_limit: Option<f64>,
     read_schedule: ReadSchedule,
@@ -77,6 +81,7 @@ impl Links {
             versions: vesna_proto::wire::VERSIONS,
             tcp_link_count: 0,
             handshake_stream_count: 0,
+            dial_limit: Default::default(),
             proxy: None,
             has_onion_service: false,
             is_iteration_due: true,
@@ -104,6 +109,7 @@ impl Links {
             mapped_address: None,
             trusted_links: Vec::new(),
             paused_links: Vec::new(),
+            is_over_quota: false,
             download_limit: None,
             read_schedule: ReadSchedule::new(now),
             resume_time: None,
@@ -131,7 +137,9 @@ impl Links {
 
     /// Closes the connection and removes the friend. No further event names `link`.
     pub fn remove_friend(&mut self, now: Instant, link: LinkId) {
-        self.disconnect(now, link, OfflineReason::Closed);
+        let reason =
+            if self.is_over_quota { OfflineReason::FriendOverQuota } else { OfflineReason::Closed };
+        self.disconnect(now, link, reason);
         self.peers.retain(|peer| peer.link != link);
         self.context.events.retain(|event| event.get_link() != Some(link));
     }
@@ -173,6 +181,10 @@ impl Links {
         let unix_time = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let expected = Duration::from_micros(self.context.get_unix_micros(now));
         self.context.clock = (now, unix_time.max(expected));
+        if unix_time >= expected + MIN_CLOCK_JUMP {
+            self.peers.iter_mut().for_each(|peer| peer.report_clock(now, &mut self.context));
+            self.context.is_iteration_due = true;
+        }
     }
 
     /// Applies the owner's limits. An upload limit below 32 kbit/s counts as that, and so does a
@@ -256,6 +268,13 @@ impl Links {
     /// 20 s. Behind a NAT, this node then notices their return up to 5 minutes later.
     pub fn set_metered(&mut self, is_metered: bool) {
         self.context.is_metered = is_metered;
+    }
+
+    /// Sets whether the monthly quota is used up. The TCP port is then closed, and each friend that
+    /// is removed learns why, and dials only every 5 minutes.
+    pub fn set_over_quota(&mut self, is_over_quota: bool) {
+        self.is_over_quota = is_over_quota;
+        self.context.is_iteration_due = true;
     }
 
     /// Sets the friends whose report of this node's IPv4 address needs no confirmation. Such a

@@ -96,8 +96,9 @@ impl Links {
     }
 
     fn advance_tcp(&mut self, now: Instant, socket: &mut impl Socket) {
-        let Self { peers, context, listener, .. } = self;
+        let Self { peers, context, listener, is_over_quota, .. } = self;
         socket.set_tcp_mode(match context.proxy {
+            _ if *is_over_quota => TcpMode::Closed,
             None => TcpMode::Direct,
             Some(_) if context.has_onion_service => TcpMode::OnionService,
             Some(_) => TcpMode::Proxied,
@@ -181,7 +182,7 @@ impl Links {
             && connections.iter().any(|connection| connection.is_active(now))
         {
             for connection in connections.iter_mut().take(PINGED_LINK_COUNT + 1) {
-                connection.request_sample(now, EPOCH);
+                connection.request_sample(now, EPOCH, uplink);
             }
         }
         let mut paths: Vec<_> =

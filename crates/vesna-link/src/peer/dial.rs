@@ -18,13 +18,14 @@ use rand::RngExt;
 use super::Peer;
 use super::download_share::DownloadShare;
 use super::handshake::Handshake;
-use super::schedule::DIAL_TIMEOUT;
+use super::schedule::{DIAL_TIMEOUT, DialCost};
 use super::trial::{TcpTrial, TrialState};
 use crate::event::{Event, OfflineReason, Transport};
 use crate::friend::address::Address;
 use crate::friend::identity::Secret;
 use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
+use crate::friend::serials::skip_unanswered_epochs;
 use crate::io::socket::Socket;
 use crate::transport::Context;
 use crate::transport::carrier::Carrier;
@@ -114,6 +115,7 @@ impl Peer {
             OfflineReason::NoReply if self.friend.fingerprint.is_none() => {
                 OfflineReason::InviteOpen
             }
+            OfflineReason::NoReply if self.friend.is_over_quota => OfflineReason::FriendOverQuota,
             OfflineReason::NoReply if self.friend.is_proxied => OfflineReason::FriendHasProxy,
             OfflineReason::NoReply if !has_address => OfflineReason::NoAddress,
             reason => reason,
@@ -146,7 +148,19 @@ impl Peer {
             // A random delay gives every friend the same chance.
             return self.schedule.postpone_tcp(now + DIAL_TIMEOUT.mul_f64(context.rng.random()));
         }
-        self.schedule.record_dial(now, transport, context.is_metered);
+        if transport == Transport::Tcp
+            && let Some(time) =
+                context.dial_limit.get_dial_time(&self.list_due_routes(now, context))
+            && now < time
+        {
+            return self.schedule.postpone_tcp(time);
+        }
+        let cost = match (self.friend.is_over_quota, context.is_metered) {
+            (true, _) => DialCost::FriendOverQuota,
+            (false, true) => DialCost::Metered,
+            (false, false) => DialCost::Free,
+        };
+        self.schedule.record_dial(now, transport, cost);
         self.start_dial(now, transport, socket, context);
     }
 
@@ -255,10 +269,15 @@ impl Peer {
             }
         };
         let secret = self.keys.select_dial_secret(transport)?;
+        if let Some(count) = &mut self.restored_dial_count {
+            *count = count.saturating_add(1);
+            self.friend.sent_serial = skip_unanswered_epochs(self.friend.sent_serial, *count);
+        }
         let serial = self.take_serial(now, context);
         let carrier = match transport {
             Transport::Udp => self.create_udp_carrier(context)?,
             Transport::Tcp => {
+                routes.iter().for_each(|route| context.dial_limit.record_dial(now, route));
                 let tls = OuterTls::new(&secret, self.friend.is_inviter);
                 let group =
                     StreamGroup::connect(now, routes, (tls, serial), socket, &mut context.rng)?;
@@ -266,7 +285,11 @@ impl Peer {
                 Carrier::Tcp(group)
             }
         };
-        self.start_handshake(now, (&secret, serial, true), carrier, context);
+        let is_short = transport == Transport::Udp && self.schedule.is_short_dial();
+        let session = self.start_handshake(now, (&secret, serial, true), carrier, context);
+        if is_short {
+            session.sealer.shorten_handshake();
+        }
         context.events.push_back(Event::FriendDialed(Box::new(self.friend.clone())));
         Some(())
     }
@@ -443,8 +466,9 @@ impl Peer {
             // The friend may be taking our dials for replays.
             friend.sent_serial = friend.sent_serial.max(hello.received_serial);
         }
-        friend.record_serial(hello.sent_serial, context.get_unix_micros(now));
-        friend.record_beacon_serial(hello.sent_serial, context.get_unix_micros(now));
+        friend.record_connection_serial(hello.sent_serial, context.get_unix_micros(now));
+        friend.is_over_quota = false;
+        self.restored_dial_count = None;
         self.schedule.is_udp_throttled |= hello.is_udp_throttled || trial.is_some();
         if !self.friend.is_inviter {
             self.send_hello(now, &mut session, context);

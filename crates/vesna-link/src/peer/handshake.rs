@@ -17,7 +17,7 @@ use crate::transport::tcp::stream::{PROXY_TIMEOUT, Route, STALL_TIMEOUT};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The padding of trials counts as progress until a handshake is this old.
-const MAX_TRIAL_AGE: Duration = Duration::from_secs(20);
+const MAX_TRIAL_AGE: Duration = Duration::from_secs(30);
 
 pub(super) struct Handshake {
     pub(super) session: Box<Session>,
@@ -149,7 +149,7 @@ impl Handshake {
             if let (true, Carrier::Tcp(group)) =
                 (self.has_reply && !had_reply, &mut self.session.carrier)
             {
-                return group.select_stream(now, index);
+                return group.select_stream(now, index, &mut context.dial_limit);
             }
         }
     }

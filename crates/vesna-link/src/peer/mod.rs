@@ -54,6 +54,8 @@ pub(crate) struct Peer {
     pub(crate) connection: Option<Box<Connection>>,
     /// The friend's process, as of the last connection.
     instance: u64,
+    /// The dials of a record that has just been restored, until it connects.
+    restored_dial_count: Option<u32>,
     offline_reason: OfflineReason,
     offline_reason_time: Instant,
     /// IP bytes, without those of the current connection.
@@ -66,8 +68,9 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(crate) fn new(now: Instant, friend: Friend) -> Self {
+    pub(crate) fn new(now: Instant, mut friend: Friend) -> Self {
         Self {
+            restored_dial_count: std::mem::take(&mut friend.is_restored).then_some(0),
             link: friend.get_link(),
             keys: Keyring::new(&friend),
             friend,
@@ -179,6 +182,16 @@ impl Peer {
         context.events.push_back(Event::Down(self.link));
     }
 
+    /// Tells the friend which serial numbers this node's clock gives now. Otherwise the friend would
+    /// take its dials for replays once a copy of this node has begun a later epoch.
+    pub(crate) fn report_clock(&mut self, now: Instant, context: &mut Context) {
+        let serial = self.connection.is_some().then(|| self.take_serial(now, context));
+        if let (Some(connection), Some(serial)) = (&mut self.connection, serial) {
+            connection.session.push_signal(&Signal::Serial(serial));
+            self.report_change(false, context);
+        }
+    }
+
     pub(crate) fn seal_beacon(
         &mut self,
         now: Instant,
@@ -207,6 +220,7 @@ impl Peer {
             if !self.friend.record_beacon_serial(serial, context.get_unix_micros(now)) {
                 return false;
             }
+            self.friend.is_over_quota = false;
             if addresses == [PROXY_MARKER] {
                 self.record_friend_proxy();
             }
@@ -222,6 +236,9 @@ impl Peer {
         self.disconnect(now, reason, context);
         if reason == OfflineReason::FriendHasProxy {
             self.record_friend_proxy();
+            self.report_change(false, context);
+        } else if reason == OfflineReason::FriendOverQuota {
+            self.friend.is_over_quota = true;
             self.report_change(false, context);
         }
     }
@@ -242,7 +259,7 @@ impl Peer {
         connection.receive_tcp(now, socket, context);
         connection.is_throttling_ignored = self.schedule.is_throttling_ignored(now);
         connection.advance(now, context)?;
-        let mut advertised = None;
+        let (mut advertised, mut serial) = (None, None);
         while let Some(signal) = connection.session.signals.pop_front() {
             match signal {
                 Signal::Hello(_) => return Err(OfflineReason::Malformed),
@@ -260,6 +277,7 @@ impl Peer {
                 }
                 Signal::UdpThrottled(is_throttled) => connection.is_friend_throttled = is_throttled,
                 Signal::Padding(_) => {}
+                Signal::Serial(number) => serial = Some(number),
                 Signal::StreamLimit(limit) => {
                     if let Some(group) = connection.session.carrier.as_tcp() {
                         group.friend_limit = limit;
@@ -273,6 +291,10 @@ impl Peer {
             && self.schedule.record_policed_rate(now, rate)
         {
             connection.session.push_signal(&Signal::UdpThrottled(false));
+        }
+        if let Some(serial) = serial {
+            self.friend.record_connection_serial(serial, context.get_unix_micros(now));
+            self.report_change(false, context);
         }
         if advertised.is_some() {
             self.update_addresses(advertised, context);

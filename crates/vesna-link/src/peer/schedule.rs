@@ -43,6 +43,19 @@ const SHORT_LIFETIME: Duration = Duration::from_secs(60);
 const TCP_HEAD_START: Duration = Duration::from_secs(3);
 const SUSPECT_BACKOFFS: [Duration; 2] = [Duration::from_secs(120), Duration::from_hours(2)];
 
+/// Of this many UDP dials, the first has datagrams of any length, and the others fit a small MTU.
+const LENGTH_CYCLE_LEN: u32 = 3;
+
+/// Who pays for the dials of an offline friend.
+#[derive(Clone, Copy)]
+pub(super) enum DialCost {
+    Free,
+    /// This node's line is metered.
+    Metered,
+    /// The friend pays for each dial, and answers none. It dials when it has quota again.
+    FriendOverQuota,
+}
+
 pub(super) struct DialSchedule {
     /// The transport of the link, while it is up.
     transport: Option<Transport>,
@@ -51,6 +64,8 @@ pub(super) struct DialSchedule {
     next_udp_time: Instant,
     next_tcp_time: Instant,
     eager_end_time: Instant,
+    /// The UDP dials since the link last went down.
+    udp_dial_count: u32,
     /// The UDP connections in a row that timed out within [`SHORT_LIFETIME`].
     udp_failure_count: u32,
     /// Whether the last connection ran on UDP that was throttled, which is suspect at once.
@@ -73,6 +88,7 @@ impl DialSchedule {
             next_udp_time: now,
             next_tcp_time: now + DIAL_TIMEOUT,
             eager_end_time: now + EAGER_PERIOD,
+            udp_dial_count: 0,
             udp_failure_count: 0,
             is_udp_throttled: false,
             has_moved_to_tcp: false,
@@ -96,6 +112,11 @@ impl DialSchedule {
         now < self.eager_end_time
     }
 
+    /// Returns whether the UDP dial that has just been recorded is to fit a small MTU.
+    pub(super) fn is_short_dial(&self) -> bool {
+        self.udp_dial_count % LENGTH_CYCLE_LEN != 1
+    }
+
     /// Dials as if the link had just gone down, because there is a new address.
     pub(super) fn restart(&mut self, now: Instant) {
         self.next_udp_time = now;
@@ -107,13 +128,16 @@ impl DialSchedule {
         self.next_tcp_time = dial_time;
     }
 
-    pub(super) fn record_dial(&mut self, now: Instant, transport: Transport, is_metered: bool) {
+    pub(super) fn record_dial(&mut self, now: Instant, transport: Transport, cost: DialCost) {
         let elapsed = now - self.change_time;
-        let backoff = match self.transport {
-            None if is_metered => (elapsed / BACKOFF_DIVISOR).min(MAX_METERED_BACKOFF),
-            None => (elapsed / BACKOFF_DIVISOR).min(MAX_BACKOFF),
-            Some(_) => (elapsed / RETURN_BACKOFF_DIVISOR).min(MAX_RETURN_BACKOFF),
+        let backoff = match (self.transport, cost) {
+            (None, DialCost::FriendOverQuota) => MAX_METERED_BACKOFF,
+            (None, DialCost::Metered) => (elapsed / BACKOFF_DIVISOR).min(MAX_METERED_BACKOFF),
+            (None, DialCost::Free) => (elapsed / BACKOFF_DIVISOR).min(MAX_BACKOFF),
+            (Some(_), _) => (elapsed / RETURN_BACKOFF_DIVISOR).min(MAX_RETURN_BACKOFF),
         };
+        self.udp_dial_count =
+            self.udp_dial_count.wrapping_add((transport == Transport::Udp).into());
         match transport {
             Transport::Udp => self.next_udp_time = now + DIAL_TIMEOUT + backoff,
             Transport::Tcp => self.next_tcp_time = now + DIAL_TIMEOUT + backoff,
@@ -191,7 +215,10 @@ impl DialSchedule {
         }
         let is_error = !matches!(
             reason,
-            OfflineReason::NoReply | OfflineReason::Closed | OfflineReason::FriendHasProxy
+            OfflineReason::NoReply
+                | OfflineReason::Closed
+                | OfflineReason::FriendHasProxy
+                | OfflineReason::FriendOverQuota
         );
         let dial_time = if is_error { now + ERROR_BACKOFF } else { now };
         (self.next_udp_time, self.next_tcp_time) = match transport {
@@ -203,6 +230,7 @@ impl DialSchedule {
         };
         self.change_time = now;
         self.eager_end_time = now + EAGER_PERIOD;
+        self.udp_dial_count = 0;
     }
 }
 

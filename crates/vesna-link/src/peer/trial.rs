@@ -2,7 +2,8 @@
 //!
 //! A provider that throttles all protocols harms TCP more than UDP, and every move interrupts the
 //! link. So an end whose UDP is throttled first sends padding on the TCP handshake, and withholds
-//! its `Hello` unless that is acknowledged clearly faster. Rates are in bytes per second.
+//! its `Hello` unless that is acknowledged clearly faster. A policer's bucket lets the start pass at
+//! any rate, so a trial has several rounds, and each must pass. Rates are in bytes per second.
 
 use std::time::{Duration, Instant};
 
@@ -11,9 +12,12 @@ use crate::transport::connection::Connection;
 use crate::transport::quic::session::Session;
 use crate::transport::signal::Signal;
 
-/// Shorter than the timeouts of a handshake and of the UDP connection. A policer's burst of one
-/// second adds a third to what passes in this time.
+/// The longest round.
 const DURATION: Duration = Duration::from_secs(3);
+
+/// The rounds before the last one deliver at least this many bytes, unless they are too many.
+const MAX_BUCKET_LEN: usize = 128 << 10;
+const MAX_ROUND_COUNT: usize = 3;
 
 /// TCP must deliver this many times the rate of UDP, and at least [`MIN_RATE`].
 const MIN_GAIN: f64 = 1.5;
@@ -23,7 +27,8 @@ const MIN_RATE: f64 = 24e3;
 const LIMIT_SHARE: f64 = 0.7;
 const MIN_LIMITED_GAIN: f64 = 1.25;
 
-/// Padding leaves at this many times the required rate, so a trial that passes takes half of [`DURATION`].
+/// Padding leaves at this many times the required rate, and as much faster in each further round. So a
+/// trial on a free line ends within the 4 s for which release 0.3.0 keeps a handshake.
 const PACING_GAIN: f64 = 2.0;
 
 /// The padding in flight covers the shortest round trip and this time. On a line that fails the trial,
@@ -46,7 +51,10 @@ pub(super) enum TrialState {
 pub(super) struct TcpTrial {
     start_time: Instant,
     update_time: Instant,
+    /// With the current one.
+    remaining_round_count: usize,
     pacing_rate: f64,
+    limit: f64,
     required_len: usize,
     window_len: usize,
     sent_len: usize,
@@ -73,7 +81,9 @@ impl TcpTrial {
         Some(Self {
             start_time: now,
             update_time: now,
+            remaining_round_count: (1 + MAX_BUCKET_LEN.div_ceil(required_len)).min(MAX_ROUND_COUNT),
             pacing_rate,
+            limit,
             required_len,
             window_len: window_len.min(required_len / 3).max(2 * PADDING_LEN),
             sent_len: 0,
@@ -90,7 +100,11 @@ impl TcpTrial {
         self.update_time = now;
         let acked_len = session.quic.get_ack_counters().acked_bytes - self.start_acked_bytes;
         if acked_len >= self.required_len as u64 {
-            return TrialState::Passed;
+            if self.remaining_round_count == 1 {
+                return TrialState::Passed;
+            }
+            self.start_round(now);
+            return self.advance(now, session);
         }
         if now >= self.start_time + DURATION {
             return TrialState::Failed;
@@ -104,5 +118,14 @@ impl TcpTrial {
             self.sent_len += PADDING_LEN;
         }
         TrialState::Running
+    }
+
+    fn start_round(&mut self, now: Instant) {
+        self.remaining_round_count -= 1;
+        self.start_time = now;
+        self.start_acked_bytes += self.required_len as u64;
+        self.sent_len = self.sent_len.saturating_sub(self.required_len);
+        self.pacing_rate = (PACING_GAIN * self.pacing_rate).min(self.limit);
+        self.window_len = (2 * self.window_len).min(self.required_len / 3).max(self.window_len);
     }
 }

@@ -22,6 +22,7 @@ use crate::friend::proxy::Proxy;
 use quic::packet_pool::PacketPool;
 use quic::session::Session;
 use quic::tls::TlsIdentity;
+use tcp::dial_limit::DialLimit;
 
 fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
     #[allow(
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     /// The links that run on TCP, and the TCP connections of all handshakes.
     pub(crate) tcp_link_count: usize,
     pub(crate) handshake_stream_count: usize,
+    pub(crate) dial_limit: DialLimit,
     /// The SOCKS5 proxy for the friends that have none of their own. With one, UDP is not used.
     pub(crate) proxy: Option<Proxy>,
     /// Whether friends with a proxy may connect through an onion service on this machine.

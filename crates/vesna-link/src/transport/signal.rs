@@ -21,6 +21,7 @@ const RATE_LIMIT: u8 = 3;
 const STREAM_LIMIT: u8 = 4;
 const UDP_THROTTLED: u8 = 5;
 const PADDING: u8 = 6;
+const SERIAL: u8 = 7;
 
 const SECRET_OPTION: u8 = 0;
 const THROTTLED_OPTION: u8 = 1;
@@ -44,6 +45,8 @@ pub(crate) enum Signal {
     UdpThrottled(bool),
     /// This many bytes for a trial of TCP. The receiver skips it, like any unknown kind.
     Padding(usize),
+    /// A serial number, after the sender's clock has jumped ahead.
+    Serial(u64),
 }
 
 /// The fields up to `instance`, then a list of options: kind (1 byte), length (2), value.
@@ -105,6 +108,10 @@ impl Signal {
                 output.extend([UDP_THROTTLED, u8::from(*is_throttled)])
             }
             Self::Padding(len) => output.resize(*len, PADDING),
+            Self::Serial(serial) => {
+                output.push(SERIAL);
+                output.extend(serial.to_be_bytes());
+            }
             Self::RateLimit(rate) => {
                 output.push(RATE_LIMIT);
                 output.extend(rate.to_be_bytes());
@@ -131,6 +138,7 @@ impl Signal {
                 gap_nanos: reader.read_u32()?,
             }),
             RATE_LIMIT => Self::RateLimit(reader.read_u32()?),
+            SERIAL => Self::Serial(reader.read_u64()?),
             STREAM_LIMIT => Self::StreamLimit(reader.read_u8()?),
             UDP_THROTTLED => Self::UdpThrottled(reader.read_u8()? != 0),
             _ => return Ok(None),

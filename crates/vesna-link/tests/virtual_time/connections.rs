@@ -350,3 +350,16 @@ fn a_restored_record_is_answered_whatever_the_clocks_have_said() {
         assert_connected(&mut network, ends);
     }
 }
+
+#[test]
+fn handshake_passes_a_small_mtu_within_two_dials() {
+    for seed in 0..40 {
+        let (mut network, ends) = connect_pair(seed, CLEAN_LINE);
+        network.nodes[1].is_running = false;
+        network.run_for(300.0);
+        network.max_datagram_len = 900;
+        network.restart(1, 0);
+        network.run_for(8.0);
+        assert_connected(&mut network, ends);
+    }
+}

@@ -50,3 +50,28 @@ fn two_metered_friends_behind_nats_reconnect_within_5_minutes() {
         assert_connected(&mut network, ends);
     }
 }
+
+#[test]
+fn friends_rarely_dial_a_node_whose_quota_is_used_up_and_reconnect_afterwards() {
+    let mut network = Network::new(3, &[CLEAN_LINE; FRIEND_COUNT + 1]);
+    let ends = Vec::from_iter((1..=FRIEND_COUNT).map(|friend| network.add_friendship(0, friend)));
+    network.nodes[1].nat_mappings = Some(Vec::new());
+    network.run_for(10.0);
+    let (now, node) = (network.now, &mut network.nodes[0]);
+    node.links.set_over_quota(true);
+    ends.iter().for_each(|ends| node.links.remove_friend(now, ends[0].link));
+    network.run_for(10.0);
+    (1..=FRIEND_COUNT / 2).for_each(|friend| network.restart(friend, 0));
+    network.capture = Some(Vec::new());
+    network.run_for(HOUR_S);
+    let len: usize = network.capture.take().unwrap().iter().map(|one| one.contents.len()).sum();
+    let month_gb = len as f64 * 24.0 * 30.0 / 1e9;
+    assert!(month_gb < 0.25, "{month_gb} GB a month");
+
+    network.nodes[1].nat_mappings = Some(Vec::new());
+    network.restart(0, 0);
+    network.run_for(3.0);
+    assert_connected(&mut network, ends[1]);
+    network.run_for(280.0);
+    assert_connected(&mut network, ends[0]);
+}

@@ -145,8 +145,7 @@ fn a_backup_connects_after_many_starts_with_a_reset_clock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the second restore repeats serial numbers of the first")]
-fn known_issue_second_restore_with_a_clock_inside_the_first_run_is_not_answered() {
+fn second_restore_with_a_clock_inside_the_first_run_is_answered() {
     let (mut network, ends) = connect_pair(4, CLEAN_LINE);
     let backup = network.get_friend(ends[1]).record.clone();
     restore_backup(&mut network, ends[1], &backup, 0);
@@ -156,10 +155,59 @@ fn known_issue_second_restore_with_a_clock_inside_the_first_run_is_not_answered(
     assert_connected(&mut network, ends);
     restore_backup(&mut network, ends[1], &backup, -1);
     network.run_for(60.0);
-    assert!(
-        network.get_friend(ends[1]).is_up,
-        "known issue: the second restore repeats serial numbers of the first"
-    );
+    assert_connected(&mut network, ends);
+}
+
+#[test]
+fn copy_is_noticed_after_the_clock_of_the_original_was_corrected() {
+    // With a wrong clock at the friend, only the link can report the correction.
+    for (friend_hours, is_online) in [(0, true), (0, false), (5, true)] {
+        let mut network = Network::new(1, &[CLEAN_LINE; 3]);
+        network.restart(0, friend_hours);
+        network.restart(1, -3);
+        let ends = network.add_friendship(0, 1);
+        network.run_for(4.0);
+        network.nodes[1].is_running = is_online;
+        network.correct_clock(1);
+        network.run_for(15.0);
+
+        let identity = serde_json::to_value(&network.nodes[1].identity).unwrap();
+        network.nodes[2].identity = serde_json::from_value(identity).unwrap();
+        network.restart(2, 0);
+        let mut record = network.get_friend(ends[1]).record.clone();
+        record.skip_used_serials();
+        network.add_friend(2, record);
+        network.run_for(if is_online { 0.0 } else { 5.0 });
+        network.nodes[1].is_running = true;
+        let is_noticed = detect_returning_instance(&mut network, ends[0]);
+        assert!(is_noticed, "friend_hours {friend_hours}, is_online {is_online}");
+    }
+}
+
+#[test]
+fn old_disk_connects_after_many_starts_with_a_wrong_clock_and_its_dials_are_void() {
+    for offset_hours in [-1, -YEAR_HOURS] {
+        let (mut network, ends) = connect_pair(6, CLEAN_LINE);
+        let image = network.get_friend(ends[1]).record.clone();
+        network.capture = Some(Vec::new());
+        for _ in 0..20 {
+            for hours in [offset_hours, 0] {
+                network.restart(1, hours);
+                network.run_for(100.0);
+                network.correct_clock(1);
+                network.run_for(5.0);
+                assert_connected(&mut network, ends);
+            }
+        }
+        network.get_friend(ends[1]).record = image;
+        restart_at_new_port(&mut network, 0);
+        network.run_for(5.0);
+        assert_connected(&mut network, ends);
+
+        let mut packets = network.capture.replace(Vec::new()).unwrap();
+        packets.retain(|packet| packet.source.ip() == network.nodes[1].socket.address.ip());
+        assert_no_reply(&mut network, &packets);
+    }
 }
 
 #[test]

@@ -478,6 +478,36 @@ fn link_opens_three_connections_at_once_and_the_others_400_ms_apart() {
     }
 }
 
+#[test]
+fn links_and_redials_to_one_address_share_the_limit_on_handshakes() {
+    let mut network = Network::new(22, &[CLEAN_LINE; 4]);
+    network.nodes[0].nat_mappings = Some(Vec::new());
+    for (index, node) in network.nodes.iter_mut().enumerate() {
+        node.socket.has_tcp = true;
+        node.socket.address = ([192, 0, 2, index.min(1) as u8], 4710 + index as u16).into();
+    }
+    network.cuts = (1..4).flat_map(|friend| [(0, friend), (friend, 0)]).collect();
+    let ends = [1, 2, 3].map(|friend| network.add_friendship(0, friend));
+    let mut times_ms = Vec::new();
+    for time_ms in (0..40_000).step_by(10) {
+        if time_ms == 8_000 {
+            let connections = network.tcp_connections.iter();
+            connections
+                .flat_map(|one| &one.pipes)
+                .for_each(|pipe| pipe.lock().unwrap().is_closed = true);
+        }
+        network.run_for(0.01);
+        let connections = network.tcp_connections.iter();
+        times_ms.resize(connections.filter(|connection| connection.dialer == 0).count(), time_ms);
+    }
+    ends.into_iter().for_each(|ends| assert_connected(&mut network, ends));
+    assert!(times_ms.len() > 40, "{times_ms:?}");
+    for len in 4..=times_ms.len() {
+        let is_allowed = |run: &[usize]| run[len - 1] - run[0] > 400 * (len - 3);
+        assert!(times_ms.windows(len).all(is_allowed), "{times_ms:?}");
+    }
+}
+
 fn is_filtered(network: &Network, end: End) -> bool {
     network.nodes[end.node].links.get_status(end.link).unwrap().is_filtered
 }

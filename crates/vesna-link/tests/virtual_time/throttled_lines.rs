@@ -38,11 +38,15 @@ fn start_policed_transfer(udp_rate: f64, is_inviter: bool, has_nat: bool) -> (Ne
 
 /// Lets `duration_s` pass, in which node 0's TCP passes a token bucket of `rate` and one second.
 fn run_with_policed_tcp(network: &mut Network, rate: f64, duration_s: f64) {
-    let mut balance = rate;
+    run_with_tcp_bucket(network, (rate, rate), duration_s);
+}
+
+fn run_with_tcp_bucket(network: &mut Network, (rate, bucket_len): (f64, f64), duration_s: f64) {
+    let mut balance = bucket_len;
     for _ in 0..(duration_s / STEP_S) as usize {
         let start_len = count_tcp_bytes(network);
         network.run_for(STEP_S);
-        balance = (balance + rate * STEP_S).min(rate);
+        balance = (balance + rate * STEP_S).min(bucket_len);
         balance -= (count_tcp_bytes(network) - start_len) as f64;
         iter_pipes(network).for_each(|mut pipe| pipe.read_budget = Some(balance as usize));
     }
@@ -50,11 +54,13 @@ fn run_with_policed_tcp(network: &mut Network, rate: f64, duration_s: f64) {
 
 #[test]
 fn trial_of_tcp_does_not_interrupt_a_policed_link() {
-    for udp_rate in [8e3, 16e3, 32e3, 64e3] {
+    let rates = [8e3, 16e3, 32e3, 64e3];
+    let list_buckets = |rate| [rate, 64e3, 100e3, 128e3].map(|bucket_len| (rate, bucket_len));
+    for bucket @ (udp_rate, _) in rates.into_iter().flat_map(list_buckets) {
         for (is_inviter, has_nat) in [(true, true), (true, false), (false, true), (false, false)] {
-            let case = format!("{udp_rate} B/s, is_inviter {is_inviter}, has_nat {has_nat}");
+            let case = format!("{bucket:?}, is_inviter {is_inviter}, has_nat {has_nat}");
             let (mut network, ends) = start_policed_transfer(udp_rate, is_inviter, has_nat);
-            run_with_policed_tcp(&mut network, udp_rate, 240.0);
+            run_with_tcp_bucket(&mut network, bucket, 240.0);
             let received_len = network.get_friend(ends[1]).received_bulk_len as f64;
             assert!(received_len > 0.8 * 240.0 * udp_rate, "{received_len} bytes at {case}");
             // Both ends may dial for each of the two trials.
@@ -94,6 +100,14 @@ fn link_moves_to_tcp_that_is_three_times_as_fast() {
             network.nodes[0].links.get_status(ends[0].link).unwrap().transport == Some(Tcp)
         });
         assert!(has_moved, "{udp_rate} B/s, is_inviter {is_inviter}");
+        network.get_friend(ends[0]).bulk_count = 100;
+        iter_pipes(&network).for_each(|mut pipe| pipe.read_budget = None);
+        network.run_for(60.0);
+        assert_eq!(
+            network.get_friend(ends[0]).up_count,
+            2,
+            "{udp_rate} B/s, is_inviter {is_inviter}"
+        );
     }
 }
 
@@ -169,5 +183,72 @@ fn long_round_trip_is_reported() {
         let round_trip = network.get_friend(end).round_trip;
         let expected = Duration::from_millis(1100)..Duration::from_millis(1500);
         assert!(expected.contains(&round_trip), "{round_trip:?}");
+    }
+}
+
+#[test]
+fn line_regains_its_rate_soon_after_its_shaper_is_lifted() {
+    for (seed, kbit, recovery_s) in
+        [(0, 128.0, 8.0), (1, 128.0, 8.0), (2, 64.0, 16.0), (3, 170.0, 8.0)]
+    {
+        let line = Line::new([kbit / 1e3, kbit / 1e3, 12.0, 0.0, 0.0, 1000.0]);
+        let mut network =
+            Network::new(seed, &[line, Line { delay_ms: 12.0, jitter_ms: 0.0, ..CLEAN_LINE }]);
+        let ends = network.add_friendship(0, 1);
+        network.run_for(8.0);
+        network.get_friend(ends[0]).bulk_count = u64::MAX;
+        network.run_for(25.0);
+        network.nodes[0].line = Line { up_mbit: 4.0, down_mbit: 4.0, buffer_ms: 100.0, ..line };
+        network.run_for(recovery_s);
+        network.get_friend(ends[1]).received_bulk_len = 0;
+        network.run_for(4.0);
+        let received_len = network.get_friend(ends[1]).received_bulk_len;
+        assert!(received_len > 1_600_000, "{received_len} bytes after {kbit} kbit/s, seed {seed}");
+    }
+}
+
+#[test]
+fn udp_that_is_policed_to_500_kbit_moves_to_tcp_once_and_stays() {
+    for (delay_ms, loss_percent) in [(50.0, 1.0), (12.0, 0.0)] {
+        for seed in 0..12 {
+            let line = Line::new([3.0, 3.0, delay_ms, 0.0, loss_percent, 200.0]);
+            let mut network = Network::new(seed, &[line, Line { delay_ms, ..CLEAN_LINE }]);
+            network.nodes.iter_mut().for_each(|node| node.socket.has_tcp = true);
+            network.policed_rate = Some(62.5e3);
+            let inviter = seed as usize % 2;
+            let end = network.add_friendship(inviter, 1 - inviter)[inviter];
+            network.run_for(6.0);
+            network.get_friend(end).bulk_count = u64::MAX;
+            let case = format!("seed {seed}, delay_ms {delay_ms}");
+            let has_moved = (0..60).any(|_| {
+                network.run_for(1.0);
+                network.nodes[0].links.get_status(end.link).unwrap().transport == Some(Tcp)
+            });
+            assert!(has_moved, "{case}");
+            network.get_friend(end).bulk_count = 100;
+            network.run_for(5.0);
+            assert_eq!(network.get_friend(end).up_count, 2, "{case}");
+        }
+    }
+}
+
+#[test]
+fn passed_trial_keeps_the_link_on_tcp_although_udp_has_seemed_free_meanwhile() {
+    for is_inviter in [true, false] {
+        let (mut network, ends) = start_policed_transfer(62.5e3, is_inviter, false);
+        let has_dialed = (0..1200).any(|_| {
+            network.run_for(STEP_S);
+            !network.tcp_connections.is_empty()
+        });
+        assert!(has_dialed, "is_inviter {is_inviter}");
+        // The trial then lasts for several windows in which UDP loses nothing.
+        network.get_friend(ends[0]).bulk_count = 0;
+        network.policed_rate = None;
+        run_with_tcp_bucket(&mut network, (130e3, 20e3), 30.0);
+        for end in ends {
+            let transport = network.nodes[end.node].links.get_status(end.link).unwrap().transport;
+            let up_count = network.get_friend(end).up_count;
+            assert_eq!((transport, up_count), (Some(Tcp), 2), "is_inviter {is_inviter}");
+        }
     }
 }

@@ -151,7 +151,9 @@ impl Friends {
             _ if self.is_over_quota => ConnectionProblem::OverQuota,
             _ if state.save_failed_at.is_some() => ConnectionProblem::NotSaved,
             Some(OfflineReason::InviteOpen) => ConnectionProblem::InvitePending,
-            Some(OfflineReason::Closed) => ConnectionProblem::Stopped,
+            Some(OfflineReason::Closed | OfflineReason::FriendOverQuota) => {
+                ConnectionProblem::Stopped
+            }
             Some(OfflineReason::WrongIdentity) => ConnectionProblem::WrongIdentity,
             Some(OfflineReason::ProxyUnreachable) => ConnectionProblem::ProxyUnreachable,
             Some(OfflineReason::ProxyNotSocks5) => ConnectionProblem::ProxyNotSocks5,

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use vesna_link::{Credentials, Proxy};
 use zeroize::Zeroizing;
 
-use super::Friends;
 use super::format::StoredFriends;
+use super::{FriendAction, Friends};
 use crate::Error;
 use crate::address_text::parse_proxy_address;
 use crate::context::Context;
@@ -82,6 +82,12 @@ impl Friends {
     ) -> Result<Friend, Error> {
         let fingerprint = self.find_state(name)?.record.link.get_fingerprint();
         for state in self.states.iter_mut().filter(|state| state.is_friend(name, fingerprint)) {
+            // Without a link, only a beacon tells the friend to stop dialing, or to start again.
+            if state.record.proxy.is_some() != proxy.is_some() && state.is_linked {
+                let link = state.get_link();
+                self.actions
+                    .extend([FriendAction::CancelBeacon(link), FriendAction::SendBeacon(link)]);
+            }
             state.record.proxy = proxy.clone();
             state.is_host_unresolved = false;
             context.links.set_friend_proxy(context.now, state.get_link(), proxy.clone());

@@ -69,6 +69,12 @@ fn search_messages() {
             "43 00000005",
         ),
         (SearchMessage::Detach, Channel::ToEntry, "44"),
+        (SearchMessage::BeaconSubscription(true), Channel::Relay, "08 01"),
+        (
+            SearchMessage::Beacons(vec![[7; 55]]),
+            Channel::Relay,
+            &format!("09 01 {}", "07".repeat(55)),
+        ),
         (
             SearchMessage::Summaries(vec![Summary { serial: 9, scope: Scope::LOCATOR, target }]),
             Channel::ToClient,

@@ -28,6 +28,7 @@ use super::signal::Signal;
 use crate::congestion::capacity_probe::{ProbeReceiver, ProbeReport};
 use crate::congestion::delay::{Stamp, Trailer};
 use crate::congestion::path::{Feedback, Path};
+use crate::congestion::uplink::Uplink;
 use crate::event::{Event, OfflineReason, Transport};
 use crate::io::socket::Socket;
 use crate::timing::{BULK_LINGER, LINK_TIMEOUT};
@@ -42,6 +43,9 @@ const TCP_PROBE_REPEAT_COUNT: u8 = 3;
 /// The pause of the probes after a policer has dropped one, or many messages. Each one displaces a
 /// second of messages, and a short one passes at the rate of the line.
 const POLICED_PROBE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// A pause of the probes of a slow line ends once its estimate is this many times its former peak.
+const RESUMING_GROWTH: f64 = 1.4;
 
 /// The least change of the round trip that is reported.
 const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(100);
@@ -79,6 +83,8 @@ pub(crate) struct Connection {
     repeated_probe_count: u8,
     /// No probe leaves before this time.
     next_probe_time: Instant,
+    /// Nor before this time, unless the line's rate exceeds this estimate.
+    slow_probe_pause: (Instant, f64),
     last_send_time: Instant,
     /// When the last packet without bulk left, and whether bulk has left since.
     last_priority_time: Instant,
@@ -129,6 +135,7 @@ impl Connection {
             last_bulk_time: now,
             repeated_probe_count: 0,
             next_probe_time: now,
+            slow_probe_pause: (now, 0.0),
             last_send_time: now,
             last_priority_time: now,
             is_sample_needed: false,
@@ -220,7 +227,13 @@ impl Connection {
         }
         if let Carrier::Tcp(group) = &mut self.session.carrier {
             let changed_limit = group.update_own_limit(context.tcp_link_count);
-            group.adjust_streams(now, self.last_bulk_time, socket, &mut context.rng);
+            group.adjust_streams(
+                now,
+                self.last_bulk_time,
+                &mut context.dial_limit,
+                socket,
+                &mut context.rng,
+            );
             if let Some(limit) = changed_limit {
                 self.session.push_signal(&Signal::StreamLimit(limit));
             }
@@ -273,7 +286,12 @@ impl Connection {
         if self.liveness.is_expired(now) || self.session.carrier.is_closed() {
             return Err(OfflineReason::NoReply);
         }
-        self.throttling.advance(now, &self.counters, self.path.get_line_rate(&context.uplink));
+        let line_rate = self.path.get_line_rate(&context.uplink);
+        self.throttling.queueless_loss_time = self.path.get_queueless_loss_time(&context.uplink);
+        self.throttling.advance(now, &self.counters, line_rate);
+        if line_rate > self.slow_probe_pause.1 {
+            self.slow_probe_pause.0 = now;
+        }
         if let Some(time) = self.throttling.get_policing_time() {
             self.next_probe_time = self.next_probe_time.max(time + POLICED_PROBE_INTERVAL);
         }
@@ -327,10 +345,9 @@ impl Connection {
         self.path.handle_probe_report(report, &self.session.delays, &mut context.uplink);
         // The shortest probe takes a second of 64 kbit/s, and its queue would lower the estimate again.
         // A line that has been faster is still probed, so that the end of its throttling is noticed.
-        if self.throttling.get_throttled_rate().is_some()
-            && self.path.get_line_peak(&context.uplink) < MIN_SHARED_RATE
-        {
-            self.next_probe_time = now + POLICED_PROBE_INTERVAL;
+        let peak = self.path.get_line_peak(&context.uplink);
+        if self.throttling.get_throttled_rate().is_some() && peak < MIN_SHARED_RATE {
+            self.slow_probe_pause = (now + POLICED_PROBE_INTERVAL, RESUMING_GROWTH * peak);
         }
         if self.get_transport() == Transport::Tcp
             && !self.path.is_probe_pending()
@@ -378,7 +395,11 @@ impl Connection {
     }
 
     /// Pings the friend if nothing has been sent for `idle_time`, to get a delay sample.
-    pub(crate) fn request_sample(&mut self, now: Instant, idle_time: Duration) {
+    pub(crate) fn request_sample(&mut self, now: Instant, idle_time: Duration, uplink: &Uplink) {
+        // Lost data fills each ping, and ten full packets a second keep a throttled line's queue full.
+        if self.quic_backlog > 0 && self.path.get_line_rate(uplink) < MIN_SHARED_RATE {
+            return;
+        }
         if now >= self.last_send_time + idle_time
             || now >= self.liveness.get_last_ack_time() + 2 * idle_time
         {

@@ -43,6 +43,10 @@ const TRANSFER_ACK_DELAY: (Duration, f64) = (Duration::from_millis(15), 4e3);
 const SPARSE_ACK_DELAY: (Duration, f64) = (Duration::from_millis(60), 12e3);
 const MAX_ACK_DELAY: Duration = Duration::from_secs(1);
 
+/// With half of the smallest window unacknowledged, only the owner's limit delays an ACK for longer.
+/// A node that only receives may keep the estimate of a line whose throttling has ended.
+const HALF_WINDOW_ACK_DELAY: (Duration, usize) = (Duration::from_millis(100), 16 << 10);
+
 /// While bulk moves on TCP, the first connection carries a packet this often. Unlike the others it
 /// has no backlog, so that packet's delay is the line's own.
 const TCP_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
@@ -176,7 +180,7 @@ impl Connection {
             && self.session.carrier.is_probe_ready()
             && self.observed_address.is_some()
             && self.is_active(now)
-            && now >= self.next_probe_time
+            && now >= self.next_probe_time.max(self.slow_probe_pause.0)
     }
 
     pub(crate) fn send_probe(
@@ -209,6 +213,12 @@ impl Connection {
         };
         let time = self.unacked_time?;
         let delay = Duration::from_secs_f64(spacing_len / context.uplink.pacer.get_rate());
+        let delay = match self.unacked_len >= HALF_WINDOW_ACK_DELAY.1 {
+            true => {
+                delay.min(HALF_WINDOW_ACK_DELAY.0.max(context.uplink.get_limit_delay(spacing_len)))
+            }
+            false => delay,
+        };
         Some(time + delay.clamp(min_delay, MAX_ACK_DELAY))
     }
 

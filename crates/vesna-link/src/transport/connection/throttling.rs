@@ -30,6 +30,16 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 /// That does not apply if the lost bytes are over this many times the delivered ones.
 const MAX_SHARED_LOSS_FACTOR: u64 = 20;
 
+/// Behind a policer, the estimate and the delivered rate exceed its rate whenever its bucket is full. So
+/// for this long after loss without a queue, a fast window proves an unthrottled link only above that
+/// rate, or if the mean of that many windows is fast too.
+const POLICING_MEMORY: Duration = Duration::from_secs(20);
+const MAX_BURST_RATE: f64 = 1.5 * MAX_THROTTLED_RATE;
+const MEAN_WINDOW_COUNT: usize = 5;
+
+/// A link that sends this share of its estimate is slow for a reason other than a lack of data.
+const BUSY_SHARE: f64 = 0.7;
+
 /// The lossy windows that a measurement of a policer's rate needs.
 const MIN_POLICED_WINDOW_COUNT: u32 = 3;
 
@@ -38,6 +48,10 @@ pub(super) struct ThrottleDetector {
     /// The acknowledged, the lost and the sent bytes at `start_time`.
     start_bytes: [u64; 3],
     score: u8,
+    /// When loss without a queue last lowered the estimate.
+    pub(super) queueless_loss_time: Option<Instant>,
+    /// The delivered rates of the last windows.
+    recent_rates: [f64; MEAN_WINDOW_COUNT],
     recovery_end_time: Instant,
     /// The sum of the delivered rates of the lossy windows since `score` was 0, and their number.
     lossy_rate_sum: f64,
@@ -54,6 +68,8 @@ impl ThrottleDetector {
             start_time: now,
             start_bytes: [0; 3],
             score: 0,
+            queueless_loss_time: None,
+            recent_rates: [0.0; MEAN_WINDOW_COUNT],
             recovery_end_time: now,
             lossy_rate_sum: 0.0,
             lossy_window_count: 0,
@@ -77,18 +93,32 @@ impl ThrottleDetector {
         let is_severe = is_lossy || line_rate < MIN_SHARED_RATE;
         let may_be_shared = now < self.recovery_end_time
             && lost_bytes <= MAX_SHARED_LOSS_FACTOR * acked_bytes.max(MIN_LOST_BYTES);
+        self.recent_rates.rotate_left(1);
+        self.recent_rates[MEAN_WINDOW_COUNT - 1] = delivered_rate;
+        let mean_rate = self.recent_rates.iter().sum::<f64>() / MEAN_WINDOW_COUNT as f64;
+        let may_be_policed =
+            self.queueless_loss_time.is_some_and(|time| now < time + POLICING_MEMORY);
+        let is_held_back =
+            may_be_policed && sent_bytes as f64 >= BUSY_SHARE * line_rate * WINDOW.as_secs_f64();
         let score = match line_rate {
             _ if delivered_rate >= MAX_THROTTLED_RATE => {
                 self.recovery_end_time = now + RECOVERY_PERIOD;
-                0
+                let is_burst = may_be_policed
+                    && delivered_rate < MAX_BURST_RATE
+                    && mean_rate < MAX_THROTTLED_RATE;
+                if is_burst { self.score + u8::from(is_held_back) } else { 0 }
             }
             _ if is_severe && !may_be_shared => self.score + SEVERE_SCORE,
-            _ if is_severe => self.score + 1,
+            _ if is_severe || is_held_back => self.score + 1,
             ..MAX_THROTTLED_RATE => self.score + 1,
             _ => self.score.saturating_sub(1),
         };
         self.score = score.min(THROTTLED_SCORE);
-        self.max_rate = if score == 0 { 0.0 } else { self.max_rate.max(delivered_rate) };
+        self.max_rate = if score == 0 {
+            0.0
+        } else {
+            self.max_rate.max(delivered_rate.min(MAX_THROTTLED_RATE))
+        };
         if score == 0 {
             self.lossy_rate_sum = 0.0;
             self.lossy_window_count = 0;

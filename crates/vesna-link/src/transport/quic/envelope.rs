@@ -16,7 +16,6 @@ use crate::transport::datagram::MAX_SEALED_LEN;
 const ENVELOPE_VERSION: u8 = 2;
 
 const FRAGMENT_OVERHEAD: usize = SEAL_OVERHEAD + 14;
-const MAX_FRAGMENT_LEN: usize = MAX_SEALED_LEN - FRAGMENT_OVERHEAD;
 
 /// On a path with a small MTU, a masked datagram above this length is split. Neither sealed half of
 /// the longest one is longer.
@@ -24,6 +23,9 @@ pub(crate) const MAX_UNSPLIT_LEN: usize = 832;
 
 /// Bounds the offset of a split from the middle, and the padding of each half.
 const MAX_SPLIT_JITTER_LEN: usize = 32;
+
+/// A dial whose datagram indexes start here asks for an answer that fits a small MTU.
+const FIRST_SHORT_INDEX: u8 = 128;
 
 const FROM_DIALER: u8 = 0;
 const FROM_LISTENER: u8 = 1;
@@ -83,6 +85,9 @@ pub(crate) struct Sealer {
     pub(crate) keys: SealKeys,
     serial: u64,
     is_dialer: bool,
+    /// Whether no half of a handshake datagram exceeds [`MAX_UNSPLIT_LEN`]. The dialer chooses that,
+    /// and the listener follows the dial.
+    is_short: bool,
     next_datagram_index: u8,
     /// Fragments that wait for their other half, by `datagram_index` modulo the length.
     halves: [Option<Half>; 4],
@@ -97,7 +102,20 @@ struct Half {
 
 impl Sealer {
     pub(crate) fn new(keys: SealKeys, serial: u64, is_dialer: bool) -> Self {
-        Self { keys, serial, is_dialer, next_datagram_index: 0, halves: Default::default() }
+        Self {
+            keys,
+            serial,
+            is_dialer,
+            is_short: false,
+            next_datagram_index: 0,
+            halves: Default::default(),
+        }
+    }
+
+    /// Makes both directions of a dial that has not been sent yet fit a small MTU.
+    pub(crate) fn shorten_handshake(&mut self) {
+        self.is_short = true;
+        self.next_datagram_index = FIRST_SHORT_INDEX;
     }
 
     /// Returns whether `packet` belongs to this session.
@@ -111,10 +129,12 @@ impl Sealer {
 
     /// Returns the two sealed datagrams that carry the QUIC `datagram`.
     pub(crate) fn seal_handshake(&mut self, datagram: &[u8], rng: &mut impl Rng) -> [Vec<u8>; 2] {
-        // Only TCP has datagrams whose halves exceed `MAX_FRAGMENT_LEN`.
-        let max_head_len = datagram.len().min(MAX_FRAGMENT_LEN).max(datagram.len().div_ceil(2));
+        let max_len = if self.is_short { MAX_UNSPLIT_LEN } else { MAX_SEALED_LEN };
+        // Only TCP has datagrams whose halves exceed `max_len`.
+        let max_head_len =
+            datagram.len().min(max_len - FRAGMENT_OVERHEAD).max(datagram.len().div_ceil(2));
         let offset = rng.random_range(datagram.len() - max_head_len..=max_head_len);
-        self.seal_halves(datagram.split_at(offset), |len| MAX_SEALED_LEN.clamp(len, len + 400), rng)
+        self.seal_halves(datagram.split_at(offset), |len| max_len.clamp(len, len + 400), rng)
     }
 
     /// Returns the two sealed datagrams that carry a masked `datagram` above [`MAX_UNSPLIT_LEN`].
@@ -127,7 +147,7 @@ impl Sealer {
     fn seal_halves(
         &mut self,
         (head, tail): (&[u8], &[u8]),
-        get_max_len: fn(usize) -> usize,
+        get_max_len: impl Fn(usize) -> usize,
         rng: &mut impl Rng,
     ) -> [Vec<u8>; 2] {
         let index = self.next_datagram_index;
@@ -162,6 +182,9 @@ impl Sealer {
     /// Returns the datagram that `fragment` completes, and the length of both sealed halves.
     pub(crate) fn reassemble(&mut self, fragment: Fragment<'_>) -> Option<(Vec<u8>, usize)> {
         let Fragment { datagram_index, is_tail, contents, sealed_len } = fragment;
+        if !self.is_dialer && self.next_datagram_index == 0 {
+            self.is_short = datagram_index >= FIRST_SHORT_INDEX;
+        }
         let slot = &mut self.halves[usize::from(datagram_index) % 4];
         let Some(other) =
             slot.take_if(|half| half.datagram_index == datagram_index && half.is_tail != is_tail)

@@ -29,13 +29,14 @@ const LONG_HEADER_BIT: u8 = 0x80;
 
 /// The reasons that a close frame can carry, indexed by its error code: the sender's, and the
 /// receiver's.
-const CLOSE_REASONS: [(OfflineReason, OfflineReason); 6] = [
+const CLOSE_REASONS: [(OfflineReason, OfflineReason); 7] = [
     (OfflineReason::Closed, OfflineReason::Closed),
     (OfflineReason::Malformed, OfflineReason::Malformed),
     (OfflineReason::WrongIdentity, OfflineReason::WrongIdentity),
     (OfflineReason::FriendOutdated, OfflineReason::NodeOutdated),
     (OfflineReason::NodeOutdated, OfflineReason::FriendOutdated),
     (OfflineReason::FriendHasProxy, OfflineReason::FriendHasProxy),
+    (OfflineReason::FriendOverQuota, OfflineReason::FriendOverQuota),
 ];
 
 pub(crate) struct Session {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 
+use super::dial_limit::DialLimit;
 use super::listener::UnclaimedStream;
 use super::stream::{HandshakeTraffic, Route, TlsStream};
 use super::tls::OuterTls;
@@ -33,11 +34,6 @@ const REPLAY_WINDOW_LEN: usize = 64;
 /// The further connections close this long after the last bulk, before a NAT could forget them.
 const BULK_STREAM_LINGER: Duration = Duration::from_secs(20);
 
-/// A session opens this many connections at once, and then one in each interval. Some filters block an
-/// address after more than three TLS handshakes that are less than 400 ms apart. See `journal/filters.md`.
-const DIAL_BURST_COUNT: u32 = 3;
-const DIAL_INTERVAL: Duration = Duration::from_millis(450);
-
 /// A capacity probe waits for this many connections, since it measures too little on fewer.
 const PROBE_STREAM_COUNT: usize = 6;
 
@@ -53,10 +49,8 @@ pub(crate) struct StreamGroup {
     pub(crate) friend_limit: u8,
     has_reply: bool,
     last_bulk_index: usize,
-    /// When a whole burst of connections may be opened again.
-    refill_time: Instant,
-    /// Whether this end is the dialer, and bulk has moved lately.
-    is_bulk_expected: bool,
+    /// When the next further connection opens, if one is missing and needed.
+    dial_time: Option<Instant>,
 }
 
 impl StreamGroup {
@@ -71,7 +65,7 @@ impl StreamGroup {
         let token = Token { serial, stream_number: 0 };
         let connect = |route| TlsStream::connect(now, route, (&tls, token), socket, rng).ok();
         let streams: Vec<_> = routes.into_iter().filter_map(connect).collect();
-        (!streams.is_empty()).then(|| Self::new(now, streams, tls, serial))
+        (!streams.is_empty()).then(|| Self::new(streams, tls, serial))
     }
 
     /// Answers `stream`, in which `tls` has found the new dial `serial`.
@@ -81,10 +75,10 @@ impl StreamGroup {
         (tls, serial): (OuterTls, u64),
     ) -> Option<Self> {
         let streams = vec![TlsStream::accept(now, stream, &tls)?];
-        Some(Self { has_reply: true, ..Self::new(now, streams, tls, serial) })
+        Some(Self { has_reply: true, ..Self::new(streams, tls, serial) })
     }
 
-    fn new(now: Instant, streams: Vec<TlsStream>, tls: OuterTls, serial: u64) -> Self {
+    fn new(streams: Vec<TlsStream>, tls: OuterTls, serial: u64) -> Self {
         Self {
             streams,
             tls,
@@ -94,8 +88,7 @@ impl StreamGroup {
             friend_limit: 0,
             has_reply: false,
             last_bulk_index: 0,
-            refill_time: now,
-            is_bulk_expected: false,
+            dial_time: None,
         }
     }
 
@@ -108,9 +101,8 @@ impl StreamGroup {
     }
 
     /// Keeps only the stream at `index`, on which the friend has replied.
-    pub(crate) fn select_stream(&mut self, now: Instant, index: usize) {
-        // The dial's handshakes count from here, since a proxy or a lost SYN may have delayed them.
-        self.refill_time = now + DIAL_INTERVAL * DIAL_BURST_COUNT.min(self.streams.len() as u32);
+    pub(crate) fn select_stream(&mut self, now: Instant, index: usize, limit: &mut DialLimit) {
+        limit.record_reply(now, &self.streams[index].route, self.streams.len());
         self.streams = vec![self.streams.swap_remove(index)];
         self.has_reply = true;
     }
@@ -152,21 +144,27 @@ impl StreamGroup {
         &mut self,
         now: Instant,
         last_bulk_time: Instant,
+        limit: &mut DialLimit,
         socket: &mut dyn Socket,
         rng: &mut impl Rng,
     ) {
         if matches!(self.get_route(), Route::Accepted(_)) {
             return;
         }
-        self.is_bulk_expected = now < last_bulk_time + BULK_STREAM_LINGER;
-        if !self.is_bulk_expected {
-            self.streams.truncate(1);
+        self.dial_time = None;
+        if now >= last_bulk_time + BULK_STREAM_LINGER {
+            return self.streams.truncate(1);
         }
-        while self.get_dial_time().is_some_and(|time| now >= time) {
-            self.refill_time = self.refill_time.max(now) + DIAL_INTERVAL;
+        while self.streams.len() < self.get_full_count() {
+            let route = self.get_route().clone();
+            self.dial_time =
+                limit.get_dial_time(std::slice::from_ref(&route)).filter(|&time| now < time);
+            if self.dial_time.is_some() {
+                return;
+            }
+            limit.record_dial(now, &route);
             let stream_number = self.stream_numbers.last().map_or(0, |last| last + 1);
             self.record_stream_number(stream_number);
-            let route = self.get_route().clone();
             let token = Token { serial: self.serial, stream_number };
             self.streams.extend(TlsStream::connect(now, route, (&self.tls, token), socket, rng));
         }
@@ -174,9 +172,7 @@ impl StreamGroup {
 
     /// Returns when this end opens the next further connection, if one is missing and needed.
     pub(crate) fn get_dial_time(&self) -> Option<Instant> {
-        let is_missing = self.is_bulk_expected && self.streams.len() < self.get_full_count();
-        let time = self.refill_time.checked_sub(DIAL_INTERVAL * (DIAL_BURST_COUNT - 1));
-        is_missing.then_some(time.unwrap_or(self.refill_time))
+        self.dial_time
     }
 
     /// Returns the datagrams that have arrived on each stream, and whether more may be waiting.

@@ -4,6 +4,7 @@
 //! and masked datagrams as UDP does, so a link has one handshake and one rate control on either
 //! transport.
 
+pub(crate) mod dial_limit;
 pub(crate) mod group;
 mod key_exchange;
 pub(crate) mod listener;

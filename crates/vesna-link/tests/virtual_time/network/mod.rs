@@ -129,6 +129,12 @@ impl Network {
         self.nodes[node].restart(self.now, self.rng.random(), time);
     }
 
+    /// Sets the wall clock of a running node to the true time.
+    pub fn correct_clock(&mut self, node: usize) {
+        let time = SystemTime::now() + (self.now - self.start_time);
+        self.nodes[node].links.set_wall_clock(self.now, time);
+    }
+
     /// Puts `datagram` straight into its receiver's socket.
     pub fn inject(&mut self, datagram: Datagram) {
         let index = self.find_node(datagram.destination).unwrap();
