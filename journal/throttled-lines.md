@@ -65,4 +65,4 @@ Virtual time had missed most of the loss, because its TCP bypasses the emulated 
 The pause of probes first applied to any estimate below 24 kB/s. ADSL that returned from a fifth of its rate then had 17% of it after 3 s, instead of 76%, so the condition is on the peak.
 The other figures of the example `lines` changed by less than their seeds' range.
 
-**What remains.** A line that is [cut during a fast transfer](bugs/cut-line-stalls-a-running-transfer.md) stalls it once.
+A line that is [cut during a fast transfer](bugs/cut-line-stalls-a-running-transfer.md) needed further changes.

@@ -112,6 +112,9 @@ fn signals_have_fixed_bytes() {
         (Signal::ProbeReport(report), "02 0001 0002 0003 00000004"),
         (Signal::RateLimit(1000), "03 000003e8"),
         (Signal::UdpThrottled(true), "05 01"),
+        (Signal::Serial(2), "07 0000000000000002"),
+        (Signal::ResetRequest, "08"),
+        (Signal::ResetPermission, "09"),
     ] {
         assert_eq!(signal.encode(), decode_hex(text));
         assert_eq!(Signal::decode(&decode_hex(text)), Ok(Some(signal)));

@@ -59,7 +59,8 @@ impl fmt::Debug for LinkId {
     }
 }
 
-/// One of a link's reliable message channels. Lanes never block each other, and all but
+/// One of a link's message channels, which are reliable except for stale bulk cells on a line that has
+/// been cut. Lanes never block each other, and all but
 /// [`Lane::Bulk`] keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {

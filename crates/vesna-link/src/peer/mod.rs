@@ -277,6 +277,8 @@ impl Peer {
                 }
                 Signal::UdpThrottled(is_throttled) => connection.is_friend_throttled = is_throttled,
                 Signal::Padding(_) => {}
+                Signal::ResetRequest => connection.permit_resets(),
+                Signal::ResetPermission => connection.stale_bulk.record_permission(),
                 Signal::Serial(number) => serial = Some(number),
                 Signal::StreamLimit(limit) => {
                     if let Some(group) = connection.session.carrier.as_tcp() {

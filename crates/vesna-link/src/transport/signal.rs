@@ -22,6 +22,8 @@ const STREAM_LIMIT: u8 = 4;
 const UDP_THROTTLED: u8 = 5;
 const PADDING: u8 = 6;
 const SERIAL: u8 = 7;
+const RESET_REQUEST: u8 = 8;
+const RESET_PERMISSION: u8 = 9;
 
 const SECRET_OPTION: u8 = 0;
 const THROTTLED_OPTION: u8 = 1;
@@ -47,6 +49,10 @@ pub(crate) enum Signal {
     Padding(usize),
     /// A serial number, after the sender's clock has jumped ahead.
     Serial(u64),
+    /// Asks whether the sender may reset the streams of bulk messages.
+    ResetRequest,
+    /// Answers [`Self::ResetRequest`], for the rest of the connection.
+    ResetPermission,
 }
 
 /// The fields up to `instance`, then a list of options: kind (1 byte), length (2), value.
@@ -108,6 +114,8 @@ impl Signal {
                 output.extend([UDP_THROTTLED, u8::from(*is_throttled)])
             }
             Self::Padding(len) => output.resize(*len, PADDING),
+            Self::ResetRequest => output.push(RESET_REQUEST),
+            Self::ResetPermission => output.push(RESET_PERMISSION),
             Self::Serial(serial) => {
                 output.push(SERIAL);
                 output.extend(serial.to_be_bytes());
@@ -138,6 +146,8 @@ impl Signal {
                 gap_nanos: reader.read_u32()?,
             }),
             RATE_LIMIT => Self::RateLimit(reader.read_u32()?),
+            RESET_REQUEST => Self::ResetRequest,
+            RESET_PERMISSION => Self::ResetPermission,
             SERIAL => Self::Serial(reader.read_u64()?),
             STREAM_LIMIT => Self::StreamLimit(reader.read_u8()?),
             UDP_THROTTLED => Self::UdpThrottled(reader.read_u8()? != 0),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use vesna_link::Transport::{Tcp, Udp};
 use vesna_proto::Lane;
+use vesna_proto::wire::Channel;
 
 use crate::network::pipe::Pipe;
 use crate::network::{End, Line, Network};
@@ -156,8 +157,7 @@ fn new_link_does_not_take_a_policers_burst_for_its_rate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: new bulk waits")]
-fn known_issue_cut_to_64_kbit_stalls_a_running_transfer() {
+fn cut_to_64_kbit_does_not_stall_a_running_transfer() {
     let mut network = Network::new(27, &[Line { up_mbit: 8.0, ..CLEAN_LINE }, CLEAN_LINE]);
     let ends = network.add_friendship(0, 1);
     network.get_friend(ends[0]).bulk_count = u64::MAX;
@@ -170,7 +170,29 @@ fn known_issue_cut_to_64_kbit_stalls_a_running_transfer() {
     network.run_for(12.0);
     assert_eq!(network.get_friend(ends[1]).up_count, 1);
     let message_count = network.get_friend(ends[1]).inbox.len();
-    assert_eq!(message_count, 1, "known issue: new bulk waits for the repair of a whole window");
+    assert_eq!(message_count, 1, "new bulk waits for the repair of a whole window");
+}
+
+#[test]
+fn cut_to_64_kbit_neither_loses_a_message_of_a_deposit_nor_floods_the_line() {
+    for seed in 27..33 {
+        let mut network = Network::new(seed, &[Line { up_mbit: 8.0, ..CLEAN_LINE }, CLEAN_LINE]);
+        let ends = network.add_friendship(0, 1);
+        network.run_for(3.0);
+        let mut message = vec![0; 17_000];
+        Channel::Deposit.write(&mut message);
+        network.get_friend(ends[0]).outbox = vec![(Lane::Bulk, message); 100].into();
+        network.run_for(1.0);
+        network.nodes[0].line = Line::new([0.064, 0.064, 15.0, 0.0, 0.0, 1000.0]);
+        network.run_for(4.0);
+        let start_bytes = network.nodes[0].links.get_stats().sent_bytes;
+        network.run_for(60.0);
+        let sent_bytes = network.nodes[0].links.get_stats().sent_bytes - start_bytes;
+        assert!(sent_bytes < 75 * 8000, "{sent_bytes} bytes sent with seed {seed}");
+        network.run_for(140.0);
+        assert_eq!(network.get_friend(ends[1]).up_count, 1);
+        assert_eq!(network.get_friend(ends[1]).inbox.len(), 100);
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod black_hole;
 mod liveness;
 mod peak_rate;
 mod send;
+mod stale_bulk;
 mod throttling;
 
 use std::net::{IpAddr, SocketAddr};
@@ -15,6 +16,7 @@ use black_hole::BlackHoleDetector;
 use liveness::Liveness;
 use peak_rate::PeakRate;
 pub(crate) use send::MAX_SEND_QUOTA;
+use stale_bulk::{StaleBulk, StaleBulkAction};
 use throttling::{MAX_THROTTLED_RATE, MIN_SHARED_RATE, ThrottleDetector};
 
 use super::Context;
@@ -58,6 +60,8 @@ pub(crate) struct Connection {
     counters: AckCounters,
     /// An estimate of the bytes that QUIC holds unsent: lost data and this iteration's bulk.
     quic_backlog: usize,
+    pub(crate) stale_bulk: StaleBulk,
+    are_resets_permitted: bool,
     /// The bytes of `quic_backlog` that may leave in this iteration.
     send_quota: usize,
     /// Packets that must leave in this iteration whatever the pacers say: pings and loss probes.
@@ -122,6 +126,8 @@ impl Connection {
             path: Path::new(now, link),
             migration: Migration::default(),
             quic_backlog: 0,
+            are_resets_permitted: false,
+            stale_bulk: StaleBulk::default(),
             send_quota: 0,
             forced_packet_count: 1,
             unacked_time: None,
@@ -289,6 +295,17 @@ impl Connection {
         let line_rate = self.path.get_line_rate(&context.uplink);
         self.throttling.queueless_loss_time = self.path.get_queueless_loss_time(&context.uplink);
         self.throttling.advance(now, &self.counters, line_rate);
+        match self.stale_bulk.advance(now, self.quic_backlog, line_rate) {
+            Some(StaleBulkAction::RequestPermission) => {
+                self.session.push_signal(&Signal::ResetRequest)
+            }
+            Some(StaleBulkAction::Abandon) => {
+                self.session.abandon_bulk();
+                // What QUIC still holds leaves with the next packets.
+                self.quic_backlog = 1;
+            }
+            None => {}
+        }
         if line_rate > self.slow_probe_pause.1 {
             self.slow_probe_pause.0 = now;
         }
@@ -355,6 +372,13 @@ impl Connection {
         {
             self.repeated_probe_count += 1;
             self.path.restart_probes();
+        }
+    }
+
+    /// Answers only the first request, so that a friend cannot fill the outbox of signals.
+    pub(crate) fn permit_resets(&mut self) {
+        if !std::mem::replace(&mut self.are_resets_permitted, true) {
+            self.session.push_signal(&Signal::ResetPermission);
         }
     }
 

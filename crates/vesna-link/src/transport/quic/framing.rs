@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
+use vesna_proto::wire::Channel;
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
 pub(crate) const SIGNAL_STREAM: usize = 0;
@@ -47,6 +48,8 @@ pub(crate) struct Streams {
     bulk_outbox: VecDeque<Bytes>,
     bulk_outbox_len: usize,
     started_bulk_stream: Option<StreamId>,
+    /// The streams of the latest cells, which include all that are not acknowledged yet.
+    cell_streams: VecDeque<StreamId>,
     /// Incoming bulk messages that are incomplete.
     bulk_inbox: Vec<(StreamId, Vec<u8>)>,
 }
@@ -149,7 +152,13 @@ impl Streams {
             && let Some(id) =
                 self.started_bulk_stream.or_else(|| connection.streams().open(Dir::Uni))
         {
-            self.started_bulk_stream = Some(id);
+            if self.started_bulk_stream.replace(id).is_none()
+                && Channel::read(message) != Some(Channel::Deposit)
+            {
+                let is_full = self.cell_streams.len() >= MAX_STREAM_COUNT as usize;
+                self.cell_streams.pop_front_if(|_| is_full);
+                self.cell_streams.push_back(id);
+            }
             let mut stream = connection.send_stream(id);
             let mut chunks = [message.slice(..message.len().min(max_len - written_len))];
             let len = stream.write_chunks(&mut chunks).map_or(0, |written| written.bytes);
@@ -164,6 +173,15 @@ impl Streams {
         }
         self.bulk_outbox_len -= written_len;
         written_len
+    }
+
+    /// Gives up the cells that QUIC has been given in full. Their circuits request them again, which
+    /// nobody does for the messages of deposits.
+    pub(crate) fn abandon_bulk(&mut self, connection: &mut Connection) {
+        for id in self.cell_streams.drain(..).filter(|&id| Some(id) != self.started_bulk_stream) {
+            // This fails for a stream that has been acknowledged.
+            let _ = connection.send_stream(id).reset(0u32.into());
+        }
     }
 
     /// Passes each bulk message that has become complete to `deliver`, and returns the bytes read.
@@ -196,7 +214,8 @@ impl Streams {
                         break deliver(message);
                     }
                     Err(ReadError::Blocked) => break self.bulk_inbox.push((id, message)),
-                    Ok(Some(_)) | Err(ReadError::Reset(_)) => return Err(Malformed),
+                    Err(ReadError::Reset(_)) => break,
+                    Ok(Some(_)) => return Err(Malformed),
                 }
             }
         }

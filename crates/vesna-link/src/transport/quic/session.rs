@@ -222,6 +222,13 @@ impl Session {
         self.quic.connection.as_mut().map_or(0, write)
     }
 
+    /// See [`Streams::abandon_bulk`].
+    pub(crate) fn abandon_bulk(&mut self) {
+        if let Some(connection) = &mut self.quic.connection {
+            self.streams.abandon_bulk(connection);
+        }
+    }
+
     pub(crate) fn get_timeout(&mut self) -> Option<Instant> {
         self.quic.connection.as_mut().and_then(Connection::poll_timeout)
     }
