@@ -237,7 +237,8 @@ impl Searches {
         let Some((search, subscriber)) = self.running.get_mut(&id) else { return };
         let now = context.now;
         let mut state = search.get_state(context.protocol.get_active_entry().is_some());
-        let is_waiting = matches!(state, SearchState::Searching | SearchState::Paging);
+        let is_waiting =
+            matches!(state, SearchState::Searching | SearchState::Paging | SearchState::Confirming);
         if is_waiting && subscriber.reported_state == Some(SearchState::Offline) {
             // The time without an entry must not count, or the search would end before any answer.
             let [min_duration, max_duration] = subscriber.durations;
@@ -349,16 +350,18 @@ impl Search {
         match self.paging_state {
             Some(PagingState::Complete) if !self.results.has_omissions() => SearchState::Complete,
             Some(PagingState::Complete | PagingState::Incomplete) => SearchState::Incomplete,
-            None | Some(PagingState::Paging) if !is_online => SearchState::Offline,
+            None | Some(PagingState::Paging | PagingState::Confirming) if !is_online => {
+                SearchState::Offline
+            }
             Some(PagingState::Paging) => SearchState::Paging,
+            Some(PagingState::Confirming) => SearchState::Confirming,
             None => SearchState::Searching,
         }
     }
 
     /// A suspended search may have become complete, and still has results to deliver.
     fn can_continue(&self) -> bool {
-        let has_pages =
-            matches!(self.paging_state, Some(PagingState::Paging | PagingState::Incomplete));
+        let has_pages = self.paging_state.is_some_and(|state| state != PagingState::Complete);
         (has_pages && !self.results.is_exhausted()) || self.results.has_changes()
     }
 }

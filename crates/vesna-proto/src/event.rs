@@ -74,10 +74,19 @@ pub enum Event {
 pub enum SearchState {
     /// Holders have more matches, and the search is asking for them.
     Paging,
-    /// No holder that answered has more.
+    /// No holder has said that it has more, and a second query has yet to confirm that.
+    Confirming,
+    /// Two queries in a row have left nothing to find, and the files that were asked for again have arrived.
     Complete,
-    /// More files match than a search asks for by itself.
+    /// More files match than a search asks for by itself, or its list is not confirmed.
     Incomplete,
+}
+
+impl SearchState {
+    /// Returns whether the search sends no further query by itself.
+    pub fn is_finished(self) -> bool {
+        matches!(self, Self::Complete | Self::Incomplete)
+    }
 }
 
 /// An end of a circuit.

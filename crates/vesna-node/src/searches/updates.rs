@@ -106,9 +106,12 @@ pub enum SearchState {
     Searching,
     /// Holders have more, and are being asked for it. Never final.
     Paging,
-    /// The search has finished, and no holder that answered has said that it has more.
+    /// No holder has said that it has more, and a second query has yet to confirm that. Never final.
+    Confirming,
+    /// A second query has found nothing new, and the files that it asked for again have arrived.
     Complete,
-    /// More may be available: a holder has said so or has stopped answering, or the timeout came first.
+    /// More may be available: a holder has said so or has stopped answering, the network was too busy
+    /// for a second query, or the timeout came first.
     Incomplete,
     /// No entry friend is online, so the query cannot be sent.
     Offline,

@@ -32,7 +32,7 @@ pub(super) struct SearchArguments {
     /// [default: ask, so that the shell's history has none]
     #[arg(value_name = "WORD", required = !can_prompt())]
     words: Vec<String>,
-    /// How long to wait for results, at most 60 [default: 10, and then while pages arrive]
+    /// How long to wait for results, at most 60 [default: 10, and then until the list is confirmed]
     #[arg(long = "timeout", value_name = "SECONDS", value_parser = parse_search_timeout)]
     timeout_s: Option<f64>,
     /// Print further results of the last search for these words, if more were available
@@ -45,7 +45,7 @@ pub(super) struct SearchArguments {
 struct ResultLine<'a> {
     #[serde(flatten)]
     result: &'a SearchResult,
-    /// Whether the search had finished, and no holder that had answered had further matches.
+    /// Whether the search had finished, and a second query had confirmed its list.
     is_complete: bool,
     gap: Option<Gap>,
     is_duplicate: bool,
@@ -79,7 +79,13 @@ pub(super) fn run_search(
     let mut results = HashMap::new();
     let mut printed_paths: HashMap<_, HashSet<_>> = HashMap::new();
     let progress = read_updates(client, &request, &mut results, |progress, results| {
-        if !is_pipe && matches!(progress.state, SearchState::Searching | SearchState::Paging) {
+        let is_waiting = match progress.state {
+            SearchState::Searching | SearchState::Paging => !is_pipe,
+            // A line of JSON says whether its list is complete.
+            SearchState::Confirming => format != Format::Text,
+            SearchState::Complete | SearchState::Incomplete | SearchState::Offline => false,
+        };
+        if is_waiting {
             return Ok(());
         }
         // A line of JSON has all names of its file. Text has a line for each series that has the file.
@@ -110,6 +116,9 @@ pub(super) fn run_search(
     match progress.state {
         SearchState::Complete if results.is_empty() => print_notice(format_args!("{nothing}.")),
         SearchState::Complete | SearchState::Offline => {}
+        _ if progress.can_continue && results.is_empty() => print_notice(format_args!(
+            "{nothing} yet. Repeat the command with --more to ask again."
+        )),
         _ if progress.can_continue => {
             print_notice("More may be available. Add a word, or repeat the command with --more.")
         }
@@ -126,7 +135,8 @@ pub(super) fn collect_results(client: &Client, query: String) -> Result<ResultLi
     let progress = loop {
         let previous_count = results.len();
         let progress = read_updates(client, &request, &mut results, |_, _| Ok(()))?;
-        if !progress.can_continue || results.len() == previous_count {
+        // A busy network confirms a list, also an empty one, only for a continuation.
+        if !progress.can_continue || (request.more && results.len() == previous_count) {
             break progress;
         }
         print_notice(format_args!("Found {} so far. Searching for more.", results.len()));

@@ -25,7 +25,7 @@ import { SearchList } from "./search-list.js";
 import { convertLink } from "./search-result.js";
 
 /** @typedef {{ word: string, replacement: string | null }} Suggestion */
-/** @typedef {"idle" | "link" | "searching" | "paging" | "complete" | "incomplete" | "offline"} State */
+/** @typedef {"idle" | "link" | "searching" | "paging" | "confirming" | "complete" | "incomplete" | "offline"} State */
 
 /** The stream stays open for slow routes. */
 const SEARCH_TIMEOUT_S = 60;
@@ -233,7 +233,7 @@ export class SearchView {
   }
 
   #isWaiting() {
-    return this.#state === "searching" || this.#state === "paging";
+    return ["searching", "paging", "confirming"].includes(this.#state);
   }
 
   #render() {

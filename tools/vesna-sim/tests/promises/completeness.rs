@@ -1,4 +1,4 @@
-//! A search finishes as `complete` only if it has no sign of a lost hit or of a lost holder.
+//! A search finishes as `complete` only if a second query has confirmed its list, so no single loss hides a file.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use vesna_proto::{ContentHash, Event, SearchState};
+use vesna_proto::wire::CellHeader;
+use vesna_proto::{ContentHash, Event, SearchId, SearchState};
 use vesna_scenario::{FaultAction, File, Link, Scenario};
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
@@ -200,18 +201,26 @@ fn search_that_waits_for_its_entry_finds_holders_that_reconnect_later() {
     }
 }
 
-/// Sends each hit of its node after `delay`.
-struct HitDelayer {
+/// Sends each hit of its node after `delay`, and `copy_count` times with different file tags.
+struct HitRepeater {
     delay: Duration,
+    copy_count: u32,
     pending: Vec<(Duration, NodeId, Message)>,
 }
 
-impl Interceptor for HitDelayer {
+impl Interceptor for HitRepeater {
     fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
-        if message.get_kind() != MessageKind::Hit {
+        let Some(hit) = message.parse_header().filter(|_| message.get_kind() == MessageKind::Hit)
+        else {
             return Verdict::Pass;
+        };
+        for index in 0..self.copy_count {
+            let mut copy = message.clone();
+            copy.bytes = CellHeader { counter: index % 250, ..hit.clone() }.encode();
+            message.get_channel().unwrap().write(&mut copy.bytes);
+            let delay = self.delay + Duration::from_millis(index.into());
+            self.pending.push((context.now + delay, friend, copy));
         }
-        self.pending.push((context.now + self.delay, friend, message.clone()));
         Verdict::Drop
     }
 
@@ -227,9 +236,9 @@ impl Interceptor for HitDelayer {
     }
 }
 
-fn delay_hits(network: &mut Network, node: NodeId, delay_s: f64) {
-    let delayer = HitDelayer { delay: to_duration(delay_s), pending: Vec::new() };
-    network.node_mut(node).set_interceptor(delayer);
+fn repeat_hits(network: &mut Network, node: NodeId, delay_s: f64, copy_count: u32) {
+    let repeater = HitRepeater { delay: to_duration(delay_s), copy_count, pending: Vec::new() };
+    network.node_mut(node).set_interceptor(repeater);
 }
 
 #[test]
@@ -237,8 +246,8 @@ fn late_hit_with_more_matches_withdraws_the_claim_at_once() {
     check_seeds(4, |rng| {
         let scenario = build_holdings(rng, &STAR, &[(2, 0..1), (3, 1..13)]);
         let mut network = start_observed_network(rng, &scenario, |_| false);
-        delay_hits(&mut network, 3, 7.0);
-        network.run_until(to_duration(START_S + 6.9));
+        repeat_hits(&mut network, 3, 13.0, 1);
+        network.run_until(to_duration(START_S + 12.9));
         assert_eq!(get_outcome(&network), (1, Some(SearchState::Complete)));
         wait_until(&mut network, 5.0, "the late hit arrives", |network| {
             get_outcome(network).0 == 2
@@ -248,13 +257,49 @@ fn late_hit_with_more_matches_withdraws_the_claim_at_once() {
 }
 
 #[test]
-fn second_search_finds_the_file_whose_hit_was_lost_without_a_sign() {
+fn list_is_whole_whichever_single_hit_is_lost() {
+    let holdings = [(2, 0..4), (3, 3..6)];
+    for holdings in [&holdings[..1], &holdings, &[(2, 0..1), (3, 1..13)]] {
+        let episode_count = holdings.last().unwrap().1.end;
+        for lost_index in 0..2 * episode_count {
+            check_seeds(2, |rng| {
+                let scenario = build_holdings(rng, &STAR, holdings);
+                let is_lost = move |index| index == lost_index;
+                let outcome = finish_search(&mut start_observed_network(rng, &scenario, is_lost));
+                assert_eq!(outcome, (episode_count, Some(SearchState::Complete)), "{lost_index}");
+            });
+        }
+    }
+}
+
+#[test]
+fn busy_network_confirms_a_list_only_on_request() {
+    for episode_count in [0, 1, 4] {
+        check_seeds(2, |rng| {
+            let mut scenario = build_holdings(rng, &STAR, &[(2, 0..episode_count)]);
+            let create_action = |id| create_search(id, id as f64 / 250.0, 3, "absent");
+            scenario.actions.extend((1..12_000).map(create_action));
+            let mut network = start_observed_network(rng, &scenario, |index| index == 0);
+            network.run_until(to_duration(START_S + 12.0));
+            let expected = (episode_count.saturating_sub(1), Some(SearchState::Incomplete));
+            assert_eq!(get_outcome(&network), expected);
+            assert_eq!(get_stats(&network, 0).own_query_count, 1);
+
+            let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+            assert!(protocol.continue_search(now, SearchId(1)));
+            network.run_for(to_duration(25.0));
+            assert_eq!(get_outcome(&network), (episode_count, Some(SearchState::Complete)));
+        });
+    }
+}
+
+#[test]
+fn list_is_incomplete_if_its_holder_does_not_answer_again() {
     check_seeds(4, |rng| {
-        let mut scenario = build_holdings(rng, &STAR, &[(2, 0..4)]);
-        scenario.actions.push(create_search(1, START_S + 120.0, 0, "night reading"));
-        let mut network = start_observed_network(rng, &scenario, |index| index == 0);
-        assert_eq!(finish_search(&mut network), (3, Some(SearchState::Complete)));
-        assert_eq!(finish_search(&mut network), (4, Some(SearchState::Complete)));
+        let mut scenario = build_holdings(rng, &STAR, &[(2, 0..4), (3, 4..5)]);
+        scenario.actions.push(create_fault(START_S + 3.0, FaultAction::Kill, 2, 600.0));
+        let mut network = start_observed_network(rng, &scenario, |index| index == 1);
+        assert_eq!(finish_search(&mut network).1, Some(SearchState::Incomplete));
     });
 }
 
@@ -265,7 +310,7 @@ fn list_is_not_complete_while_its_query_waits_for_a_lost_entry() {
         scenario.entries.insert(1, vec![0]);
         scenario.actions.push(create_fault(START_S + 2.0, FaultAction::Kill, 1, 10.0));
         let mut network = start_observed_network(rng, &scenario, |_| false);
-        delay_hits(&mut network, 3, 2.0);
+        repeat_hits(&mut network, 3, 2.0, 1);
         network.run_until(to_duration(START_S + 10.0));
         assert_eq!(get_outcome(&network), (1, Some(SearchState::Paging)));
         assert_eq!(finish_search(&mut network), (2, Some(SearchState::Complete)));
@@ -300,20 +345,86 @@ fn copies_of_popular_episodes_displace_no_rare_one_at_a_slow_relay() {
 /// Node 4 has the friends 2 and 3.
 const DIAMOND: [(NodeId, NodeId); 6] = [(0, 1), (1, 2), (1, 3), (2, 4), (3, 4), (1, 5)];
 
-/// Returns the results of a search at whose start the active entry of node 4 is killed.
-fn count_results_after_kill(rng: &mut StdRng, holdings: &[(NodeId, Range<usize>)]) -> usize {
+/// Returns the results of a search, `offset_s` after whose start the active entry of node 4 is killed.
+fn count_results_after_kill(
+    rng: &mut StdRng,
+    holdings: &[(NodeId, Range<usize>)],
+    offset_s: f64,
+) -> usize {
     let scenario = build_holdings(rng, &DIAMOND, holdings);
     let mut network = start_observed_network(rng, &scenario, |_| false);
     set_entries(&mut network, 4, &[2, 3], &[]);
-    network.run_until(to_duration(START_S));
+    network.run_until(to_duration(START_S + offset_s));
     let active = network.node(4).get_active_entry().unwrap();
     network.node_mut(active).kill();
     finish_search(&mut network).0
 }
 
 #[test]
-fn repetition_reaches_a_holder_whose_active_entry_was_killed() {
-    check_seeds(4, |rng| assert_eq!(count_results_after_kill(rng, &[(4, 0..1)]), 1));
+fn holder_is_found_whenever_its_active_entry_is_killed() {
+    for offset_s in (-24..=28).map(|step| f64::from(step) / 4.0) {
+        for holdings in [&[(4, 0..1)][..], &[(4, 0..1), (5, 1..2)]] {
+            check_seeds(4, |rng| {
+                let result_count = count_results_after_kill(rng, holdings, offset_s);
+                assert_eq!(result_count, holdings.len(), "killed at {offset_s} s");
+            });
+        }
+    }
+}
+
+#[test]
+fn hits_that_a_killed_relay_has_lost_are_sent_again() {
+    check_seeds(4, |rng| {
+        let links = [(0, 1), (1, 2), (1, 3), (3, 4)];
+        let mut scenario = build_holdings(rng, &links, &[(2, 0..1), (4, 1..2)]);
+        scenario.entries.insert(1, vec![0]);
+        scenario.actions.push(create_fault(START_S + 2.0, FaultAction::Kill, 3, 3.0));
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        repeat_hits(&mut network, 4, 2.0, 1);
+        assert_eq!(finish_search(&mut network), (2, Some(SearchState::Complete)));
+    });
+}
+
+#[test]
+fn holder_is_found_after_the_only_other_friend_of_its_entry_has_died() {
+    check_seeds(4, |rng| {
+        let links = [(0, 1), (1, 2), (2, 3), (1, 4)];
+        let scenario = build_holdings(rng, &links, &[(1, 0..1), (4, 1..2)]);
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        set_entries(&mut network, 1, &[2], &[]);
+        network.run_until(to_duration(START_S - 0.5));
+        network.node_mut(3).kill();
+        assert_eq!(finish_search(&mut network), (2, Some(SearchState::Complete)));
+    });
+}
+
+#[test]
+fn holder_is_found_whenever_its_chosen_entry_replaces_its_fallback() {
+    for offset_s in (-10..20).map(|step| f64::from(step) / 10.0) {
+        check_seeds(2, |rng| {
+            let scenario = build_holdings(rng, &DIAMOND, &[(4, 0..1), (5, 1..2)]);
+            let mut network = start_observed_network(rng, &scenario, |_| false);
+            network.take_offline(2);
+            set_entries(&mut network, 4, &[], &[]);
+            set_entries(&mut network, 4, &[2], &[3]);
+            network.run_until(to_duration(START_S + offset_s));
+            network.node_mut(2).start();
+            assert_eq!(finish_search(&mut network).0, 2, "started at {offset_s} s");
+        });
+    }
+}
+
+#[test]
+fn forged_hits_for_250_files_displace_no_true_hit_for_good() {
+    check_seeds(4, |rng| {
+        let links = [(0, 1), (1, 2), (2, 3), (3, 4), (3, 5)];
+        let mut scenario = build_holdings(rng, &links, &[(4, 0..1), (5, 1..2)]);
+        scenario.lines[2].up_kbit = 2000.0;
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        repeat_hits(&mut network, 4, 0.0, 6000);
+        repeat_hits(&mut network, 5, 2.0, 1);
+        assert_eq!(finish_search(&mut network).0, 2);
+    });
 }
 
 /// Returns how many of 12 episodes a search finds across `relay_count` relays.
@@ -327,6 +438,8 @@ fn count_distant_results(rng: &mut StdRng, relay_count: NodeId) -> usize {
 }
 
 #[test]
-fn every_hit_crosses_15_relays() {
-    check_seeds(16, |rng| assert_eq!(count_distant_results(rng, 15), 12));
+fn every_hit_crosses_20_relays() {
+    for relay_count in [15, 18, 20] {
+        check_seeds(16, |rng| assert_eq!(count_distant_results(rng, relay_count), 12));
+    }
 }

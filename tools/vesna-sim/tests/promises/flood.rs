@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use vesna_proto::Tuning;
+use vesna_proto::{SearchId, Tuning};
 use vesna_scenario::{FaultAction, Scenario};
 use vesna_sim::{Network, NodeId};
 
@@ -49,8 +49,8 @@ fn check_floods_ended(network: &Network) {
 
 #[test]
 fn every_node_handles_each_query_exactly_once() {
-    /// The 50 searches, and the repetitions of the 40 that have no hit.
-    const QUERY_COUNT: usize = 90;
+    /// The 50 searches, and the queries that confirm them.
+    const QUERY_COUNT: usize = 100;
     check_seeds(12, |rng| {
         let scenario = build_searches(rng, 50);
         let mut network = start_network(rng, &scenario);
@@ -148,7 +148,13 @@ fn full_filters_drop_queries_and_repeat_none() {
         let scenario = build_searches(rng, 300);
         let tuning = Tuning { filter_bucket_count: 8, ..Tuning::default() };
         let mut network = start_tuned_network(rng, &scenario, &tuning);
-        network.run_for(to_duration(80.0));
+        // A search whose confirmation is dropped is incomplete, and its own node keeps it for its reader.
+        network.run_for(to_duration(20.0));
+        for node in 0..NODE_COUNT {
+            let (protocol, _) = network.node_mut(node).protocol_mut().unwrap();
+            (1..=300).for_each(|number| protocol.stop_search(SearchId(number)));
+        }
+        network.run_for(to_duration(60.0));
         for node in 0..NODE_COUNT {
             let seen_count = get_stats(&network, node).seen_query_count;
             assert!((64..=128).contains(&seen_count), "{seen_count} queries at node {node}");

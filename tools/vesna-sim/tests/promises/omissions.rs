@@ -77,8 +77,6 @@ struct ListCounts {
     whole: usize,
     /// `complete` without all files.
     wrong: usize,
-    /// `complete` without two or more files.
-    wrong_by_several: usize,
 }
 
 /// Runs `scenario`, in which each search of node 0 matches `file_count` files.
@@ -88,13 +86,12 @@ fn count_lists(rng: &mut StdRng, scenario: &Scenario, file_count: usize) -> List
     network.run_until(to_duration(120.0));
     let SearchObserver(lists) = network.node(0).get_interceptor().unwrap();
     assert_eq!(lists.len(), scenario.searches().filter(|search| search.node == 0).count());
-    let mut counts = ListCounts { whole: 0, wrong: 0, wrong_by_several: 0 };
+    let mut counts = ListCounts { whole: 0, wrong: 0 };
     for (hashes, state) in lists.values() {
         let is_whole = hashes.len() == file_count;
         let is_complete = *state == Some(SearchState::Complete);
         counts.whole += usize::from(is_whole);
         counts.wrong += usize::from(!is_whole && is_complete);
-        counts.wrong_by_several += usize::from(hashes.len() + 1 < file_count && is_complete);
     }
     counts
 }
@@ -142,9 +139,9 @@ fn build_saturated_holder(rng: &mut StdRng) -> Scenario {
 
 #[test]
 fn holder_without_budget_for_its_few_matches_reports_the_omission() {
-    check_seeds(4, |rng| {
+    check_seeds(12, |rng| {
         let scenario = build_saturated_holder(rng);
-        assert_eq!(count_lists(rng, &scenario, 8).wrong_by_several, 0);
+        assert_eq!(count_lists(rng, &scenario, 8).wrong, 0);
     });
 }
 
@@ -179,13 +176,26 @@ fn sample_whose_hits_a_relay_may_have_made_redundant_is_checked() {
 }
 
 #[test]
-fn holder_answers_most_of_50_searches_a_second_for_one_word() {
-    let rng = &mut StdRng::seed_from_u64(0);
-    let mut scenario = build_star(rng);
-    add_files(&mut scenario, 2, "interview", 9);
-    add_searches(&mut scenario, 0, &["interview"], 1000, 50.0);
-    let ListCounts { wrong, .. } = count_lists(rng, &scenario, 9);
-    assert!(wrong < 500, "{wrong} of 1,000 searches finish without all files");
+fn sample_whose_hits_a_relay_may_have_made_redundant_is_checked_in_a_busy_network() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_busy_relay(rng);
+        add_searches(&mut scenario, 5, &["absent"], 5000, 250.0);
+        let counts = count_lists(rng, &scenario, 21);
+        assert_eq!((counts.whole, counts.wrong), (20, 0));
+    });
+}
+
+#[test]
+fn holder_of_many_matches_answers_every_search_for_a_common_word() {
+    for (up_kbit, search_count, rate) in [(1e5, 1000, 50.0), (256.0, 400, 20.0)] {
+        check_seeds(2, |rng| {
+            let mut scenario = build_star(rng);
+            scenario.lines[2].up_kbit = up_kbit;
+            add_files(&mut scenario, 2, "interview", 9);
+            add_searches(&mut scenario, 0, &["interview"], search_count, rate);
+            assert_eq!(count_lists(rng, &scenario, 9).wrong, 0, "on {up_kbit} kbit/s");
+        });
+    }
 }
 
 #[test]

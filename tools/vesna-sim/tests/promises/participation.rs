@@ -58,9 +58,14 @@ fn weak_relay_leaves_beside_a_strong_one_and_returns_without_it() {
 #[test]
 fn relay_outside_the_flood_sends_four_batches_a_second_on_each_link() {
     check_seeds(2, |rng| {
-        let scenario = build_two_bridges(rng, 25);
+        let scenario = build_two_bridges(rng, 35);
         let mut network = start_network(rng, &scenario);
         network.run_for(to_duration(15.0));
+        // It checks at random intervals of up to 10 s, and may need two checks.
+        wait_until(&mut network, 7.0, "the weak relay leaves", |network| {
+            !is_in_flood(network, WEAK)
+        });
+        network.run_for(to_duration(2.0));
         network.reset_traffic();
         network.run_for(to_duration(10.0));
         let batch_count = network.node(WEAK).traffic().count_messages(MessageKind::Batch);

@@ -7,6 +7,10 @@
 //! that had more must each say that they have no more, and in the second the
 //! [`Probes`] must return.
 //!
+//! One round is no evidence, since a lost query or hit leaves no sign. A sample in which no holder has
+//! more counts as the first of the two rounds, and a later check must *confirm* it. A busy network
+//! carries that check only if hits are likely to be lost, or if the user asks for it.
+//!
 //! The list of a directory counts as one file here, under a key of its own.
 //!
 //! Lost hits must not look like few matches, which would raise the share and so the load. So the
@@ -54,14 +58,11 @@ const MAX_SERIES_LEN: usize = 400;
 /// One common word is broad with any number, since a full relay may have dropped all other hits.
 const MAX_COMMON_HIT_COUNT: usize = 10;
 
-/// The files in a sample from which the loss of one is likely enough to be checked for.
-pub(super) const MIN_CHECKED_COUNT: usize = 24;
+/// The files from which a common query is broad although no holder has more.
+const MIN_COMMON_FILE_COUNT: usize = 24;
 
 /// The files of holders with few matches that a page asks for again.
 const MAX_REPEATED_COUNT: usize = 24;
-
-/// A longer silence between two hits of a sample shows a stalled relay, which may have lost others.
-const MAX_SILENCE: Duration = Duration::from_secs(4);
 
 /// The holders whose confirmation is enough, if their matches repeat each other.
 const MIN_QUORUM: usize = 16;
@@ -83,9 +84,9 @@ const MIN_ROUND_TIME: Duration = Duration::from_millis(3500);
 /// The time that the first hit is assumed to take until it has arrived.
 const MAX_LATENCY: Duration = Duration::from_secs(8);
 
-/// A sample without a hit is sent again after this time, since the query or its only hit may be lost.
-/// It exceeds the link timeout of 5 s, after which a holder replaces an entry that has died.
-const REPEAT_DELAY: Duration = Duration::from_millis(5500);
+/// The time from a sample to the query that confirms it, so that one fault cannot lose the hits of
+/// both. It covers the delay of a hit and the link timeout of 5 s, after which a dead friend is replaced.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(6300);
 
 #[derive(Default)]
 struct Round {
@@ -102,7 +103,7 @@ struct Round {
     end_count: usize,
     /// The probes that have not returned.
     pending_probes: BTreeSet<ContentHash>,
-    /// Whether a stalled or congested relay, or a new entry, may have lost hits of a sample.
+    /// Whether lost hits are so likely that a busy network checks a sample too.
     is_unreliable: bool,
     /// Whether a holder of few matches has sent only one, or has sent them as redundant hits.
     has_omission: bool,
@@ -221,7 +222,7 @@ impl Paging {
         };
     }
 
-    /// Records that hits of the round may be lost, so that a page must confirm a sample.
+    /// Records that hits of the round are likely to be lost, so that a busy network checks a sample too.
     pub(super) fn mark_unreliable(&mut self) {
         self.round.is_unreliable = true;
     }
@@ -255,6 +256,11 @@ impl Paging {
         self.found_hashes.contains(key)
     }
 
+    /// Returns whether the round is a check, and an earlier hit has named `key`.
+    pub(super) fn is_checked_again(&self, key: &ContentHash) -> bool {
+        self.round.is_check && self.has_found(key)
+    }
+
     pub(super) fn count_found(&self) -> usize {
         self.found_hashes.len()
     }
@@ -267,16 +273,37 @@ impl Paging {
         self.found_hashes.is_empty()
     }
 
-    /// Returns whether the list has so many files that a relay may treat further hits as redundant.
-    pub(super) fn has_reached_narrow_limit(&self) -> bool {
-        self.found_hashes.len() >= MIN_NARROW_HIT_COUNT.into()
+    /// Returns whether the round is the sample.
+    pub(super) fn is_sampling(&self) -> bool {
+        self.share.is_none()
+    }
+
+    /// Returns whether the round is a sample that lacks nothing but its confirmation.
+    pub(super) fn is_unconfirmed(&self) -> bool {
+        self.is_sampling() && !self.needs_next_round() && !self.round.has_omission
+    }
+
+    /// Returns when a sample with hits may be confirmed, and its round ends at the earliest.
+    pub(super) fn get_confirmation_time(&self) -> Option<Time> {
+        (self.is_unconfirmed() && !self.is_empty())
+            .then(|| self.round.started_at + CONFIRMATION_DELAY)
+    }
+
+    /// Returns the state of a search whose sample waits for its confirmation.
+    pub(super) fn get_waiting_state(&self) -> SearchState {
+        if self.is_loss_likely() { SearchState::Paging } else { SearchState::Confirming }
+    }
+
+    /// Beyond [`MIN_NARROW_HIT_COUNT`] files, a relay may treat hits as redundant.
+    fn is_loss_likely(&self) -> bool {
+        self.round.is_unreliable || self.found_hashes.len() >= MIN_NARROW_HIT_COUNT.into()
     }
 
     /// Returns when a sample without a hit is due to be sent again.
     pub(super) fn get_repeat_time(&self) -> Option<Time> {
         let is_silent = self.share.is_none() && self.latency.is_none();
         (is_silent && self.repetition == Repetition::Pending)
-            .then(|| self.round.started_at + REPEAT_DELAY)
+            .then(|| self.round.started_at + CONFIRMATION_DELAY)
     }
 
     /// Records whether the sample was sent again at its [`Self::get_repeat_time`].
@@ -301,7 +328,8 @@ impl Paging {
             let is_current = query_id == round.query_id;
             // A first hit for the repetition shows that the original query or its hits were lost.
             round.is_unreliable |= is_repeated && is_current;
-            let offset = if is_repeated && !is_current { REPEAT_DELAY } else { Duration::ZERO };
+            let offset =
+                if is_repeated && !is_current { CONFIRMATION_DELAY } else { Duration::ZERO };
             self.latency = Some((now - round.started_at + offset).min(MAX_LATENCY));
         }
         let is_new = !self.found_hashes.contains(&hash);
@@ -312,10 +340,12 @@ impl Paging {
             self.probes.add_holder_file(hash);
         } else if is_new && self.share.is_some() && query_id == round.query_id {
             self.probes.add_page_file(hash);
-        } else if self.share.is_none() && self.sample_hashes.len() < MAX_REPEATED_COUNT {
-            self.sample_hashes.insert(hash);
+        } else if self.share.is_none() {
+            self.probes.add_sample_hit(hash);
+            if self.sample_hashes.len() < MAX_REPEATED_COUNT {
+                self.sample_hashes.insert(hash);
+            }
         }
-        round.is_unreliable |= round.hit_count > 0 && now > round.last_hit_at + MAX_SILENCE;
         round.has_omission |= has_omission;
         round.last_hit_at = round.last_hit_at.max(now);
         round.hit_count += 1;
@@ -334,23 +364,38 @@ impl Paging {
 
     pub(super) fn get_round_end(&self) -> Time {
         let latency = self.latency.unwrap_or(match self.repetition {
-            Repetition::Sent => MAX_LATENCY.saturating_sub(REPEAT_DELAY),
+            Repetition::Sent => MAX_LATENCY.saturating_sub(CONFIRMATION_DELAY),
             Repetition::Pending | Repetition::Skipped => MAX_LATENCY,
         });
+        // The holder of a probe may be slower than that of the first hit.
+        let awaits_probe = self.round.is_check && !self.round.pending_probes.is_empty();
+        let latency = if awaits_probe { MAX_LATENCY } else { latency };
         let round_time = (latency + ROUND_MARGIN).max(MIN_ROUND_TIME);
         let spread = if self.share.is_some() { PAGE_SPREAD } else { Duration::ZERO };
         (self.round.started_at + round_time + spread).max(self.round.last_hit_at + ROUND_MARGIN)
     }
 
-    /// Ends the round. If the result is [`SearchState::Paging`], the next one is due.
+    /// Ends the round. Unless the search is then complete or incomplete, the next one is due.
+    ///
+    /// A sample that stays unconfirmed goes on collecting late hits, and may be ended again.
     pub(super) fn end_round(&mut self, is_network_busy: bool) -> SearchState {
         if self.confirm_list() {
             return SearchState::Complete;
         }
-        // The searcher marks an omission as unreliable if the network has capacity for a check.
-        let is_unchecked = self.share.is_none() && !self.needs_next_round();
-        let round = std::mem::take(&mut self.round);
         let is_series_required = is_network_busy && !self.is_continued;
+        let is_unchecked = is_series_required
+            && self.is_sampling()
+            && !self.needs_next_round()
+            && !self.is_loss_likely();
+        if is_unchecked && self.is_unconfirmed() {
+            return SearchState::Incomplete;
+        }
+        let mut next_state = SearchState::Paging;
+        if self.is_unconfirmed() {
+            self.miss_probability = UNDETECTED_LOSS_PROBABILITY;
+            next_state = self.get_waiting_state();
+        }
+        let round = std::mem::take(&mut self.round);
         let (share, is_broad) = match self.share.filter(|_| !round.is_check) {
             None => self.plan_first_page(round, is_series_required),
             Some(share) => {
@@ -366,7 +411,7 @@ impl Paging {
         if is_broad || is_exhausted || is_unchecked || self.has_refusal {
             SearchState::Incomplete
         } else {
-            SearchState::Paging
+            next_state
         }
     }
 
@@ -380,13 +425,13 @@ impl Paging {
         self.found_hashes.len() <= MAX_LISTED_COUNT
     }
 
-    /// Returns whether the hits of the round so far call for another round.
+    /// Returns whether the hits of the round so far call for more than a confirmation.
     pub(super) fn needs_next_round(&self) -> bool {
-        let Round { new_count, is_unreliable, truncated_tags, .. } = &self.round;
+        let Round { new_count, truncated_tags, .. } = &self.round;
         self.has_refusal
             || !truncated_tags.is_empty()
             || match self.share {
-                None => self.holder_count > 0 || *new_count >= MIN_CHECKED_COUNT || *is_unreliable,
+                None => self.holder_count > 0,
                 Some(_) => *new_count > 0,
             }
     }
@@ -403,7 +448,7 @@ impl Paging {
         let is_common = 2 * round.common_count > round.hit_count;
         let is_broad = if is_common && !round.is_check {
             self.max_round_count = COMMON_ROUND_ALLOWANCE;
-            let is_short = holder_count == 0 && round.new_count < MIN_CHECKED_COUNT;
+            let is_short = holder_count == 0 && round.new_count < MIN_COMMON_FILE_COUNT;
             let hit_count = holder_count.max(round.hit_count);
             self.is_single_word || (hit_count > MAX_COMMON_HIT_COUNT && !is_short)
         } else {
@@ -435,7 +480,10 @@ impl Paging {
         let Round { new_count, end_count, has_omission, .. } = self.round;
         let truncated_count = self.round.truncated_tags.len();
         self.holder_count = self.holder_count.max(truncated_count + end_count);
-        let Some(share) = self.share else { return !self.needs_next_round() && !has_omission };
+        // The repetition of a sample confirms that it has no hit.
+        let Some(share) = self.share else {
+            return self.is_unconfirmed() && self.is_empty() && self.repetition == Repetition::Sent;
+        };
         let is_for_all = share == 1.0 && truncated_count == 0 && !has_omission;
         // Each of these holders has more files than a sample, so a quorum has some of them twice.
         let quorum = (self.found_hashes.len() / MAX_SAMPLE_LEN + 1).max(MIN_QUORUM);
@@ -445,10 +493,8 @@ impl Paging {
             self.miss_probability = 1.0;
             self.failed_round_count = 0;
         } else if is_for_all && is_answered {
-            let loss_probability =
-                if self.probes.is_empty() { 0.0 } else { UNDETECTED_LOSS_PROBABILITY };
-            self.miss_probability *=
-                compute_false_positive_rate(self.found_hashes.len()).max(loss_probability);
+            self.miss_probability *= compute_false_positive_rate(self.found_hashes.len())
+                .max(UNDETECTED_LOSS_PROBABILITY);
             self.failed_round_count = 0;
             return self.miss_probability <= MAX_MISS_PROBABILITY;
         } else {

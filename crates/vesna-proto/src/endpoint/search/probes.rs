@@ -14,6 +14,12 @@ const MIN_PROBE_COUNT: usize = 8;
 /// The hits that all holders together send for the probes, if each has all of them.
 const MAX_PROBE_HIT_COUNT: usize = 256;
 
+/// The most hits of a sample's file that is a probe. Relays may have dropped many more of a popular one.
+const MAX_SAMPLE_HIT_COUNT: usize = 4;
+
+/// The files of a sample whose hits are counted.
+const MAX_SAMPLE_FILE_COUNT: usize = 32;
+
 /// The candidates with the lowest hashes, so that a repeated round asks for the same ones.
 #[derive(Default)]
 pub(super) struct Probes {
@@ -21,6 +27,8 @@ pub(super) struct Probes {
     holder_hashes: BTreeSet<ContentHash>,
     /// The files that were first found on a page.
     page_hashes: BTreeSet<ContentHash>,
+    /// The hits for each file that holders of few matches have sent for the sample.
+    sample_hit_counts: BTreeMap<ContentHash, usize>,
     /// The key of the list in which a file returns, if it is in one.
     list_keys: BTreeMap<ContentHash, ContentHash>,
 }
@@ -38,9 +46,11 @@ impl Probes {
         self.list_keys.entry(hash).or_insert(list_key);
     }
 
-    /// Returns whether no holder had more, and no page has brought a file.
-    pub(super) fn is_empty(&self) -> bool {
-        self.holder_hashes.is_empty() && self.page_hashes.is_empty()
+    pub(super) fn add_sample_hit(&mut self, hash: ContentHash) {
+        *self.sample_hit_counts.entry(hash).or_default() += 1;
+        if self.sample_hit_counts.len() > MAX_SAMPLE_FILE_COUNT {
+            self.sample_hit_counts.pop_last();
+        }
     }
 
     /// Returns the probes of a round that `holder_count` holders of many matches answer.
@@ -48,7 +58,11 @@ impl Probes {
         let max_count = MAX_PROBE_HIT_COUNT.div_ceil(holder_count.max(1));
         let count = self.holder_hashes.len().max(MIN_PROBE_COUNT).min(max_count);
         let page_hashes = self.page_hashes.difference(&self.holder_hashes);
-        let hashes = self.holder_hashes.iter().chain(page_hashes).take(count);
+        // A holder that has omitted matches lacks the budget for more probes than its own.
+        let sample_hashes = (self.sample_hit_counts.iter())
+            .filter(|&(_, &count)| self.holder_hashes.is_empty() && count <= MAX_SAMPLE_HIT_COUNT)
+            .map(|(hash, _)| hash);
+        let hashes = self.holder_hashes.iter().chain(page_hashes).chain(sample_hashes).take(count);
         hashes.map(|hash| *self.list_keys.get(hash).unwrap_or(hash)).collect()
     }
 }

@@ -46,6 +46,11 @@ pub(crate) struct Responder {
     retry_budget: AnswerBudget,
     truncated_sample_budget: AnswerBudget,
     broad_budget: AnswerBudget,
+    /// For saying *more* to a retry or a check. A searcher takes a second silence for the absence of
+    /// a holder. Other holders' hits spare it that query, so a common word causes few of them.
+    confirmation_budget: AnswerBudget,
+    /// For requesting samples with many matches. A summary does not show which of them are retries.
+    request_budget: AnswerBudget,
     recent_targets: RecentTargets,
     finder: ReplyFinder,
     pages: Pages,
@@ -67,6 +72,8 @@ impl Responder {
             retry_budget: AnswerBudget::new(),
             truncated_sample_budget: AnswerBudget::new(),
             broad_budget: AnswerBudget::new(),
+            confirmation_budget: AnswerBudget::new(),
+            request_budget: AnswerBudget::new(),
             recent_targets: RecentTargets::default(),
             finder: ReplyFinder::new(),
             pages: Pages::new(),
@@ -83,6 +90,10 @@ impl Responder {
         let redundant_rate = get_hit_rate(HitClass::Redundant);
         self.truncated_sample_budget.set_rate(redundant_rate.min(MAX_TRUNCATED_SAMPLE_RATE));
         self.broad_budget.set_rate(redundant_rate.min(MAX_BROAD_HIT_RATE));
+        let broad_rate = get_hit_rate(HitClass::Broad);
+        self.confirmation_budget.set_rate(broad_rate.min(MAX_TRUNCATED_SAMPLE_RATE));
+        // A first query may precede each retry.
+        self.request_budget.set_rate((2.0 * broad_rate).min(MAX_TRUNCATED_SAMPLE_RATE));
         self.pages.set_hit_rate(get_hit_rate(HitClass::Page));
     }
 
@@ -94,14 +105,9 @@ impl Responder {
             return match_count > 0;
         }
         let repeats = self.recent_targets.record_target(context.now, scope, target);
-        let budget = if repeats.is_common(scope) && target.to_terms().len() == 1 {
-            &mut self.broad_budget
-        } else {
-            &mut self.truncated_sample_budget
-        };
         scope == Scope::PAGE
             || match_count <= MAX_SAMPLE_LEN
-            || budget.try_take(context.now, 1, repeats.query_count)
+            || self.request_budget.try_take(context.now, 1, repeats.query_count)
     }
 
     /// Sends the hits for a query that was requested from the entry `link`.
@@ -121,8 +127,21 @@ impl Responder {
             }
             _ => return,
         };
-        let mut is_refused_page = false;
-        if scope == Scope::PAGE {
+        // The class of a hit that says *more*, if it has been charged.
+        let mut truncated_class = None;
+        if scope == Scope::SAMPLE && is_truncated {
+            let is_retry = query.body.get_retry_count() > 0;
+            let budget = if is_common_word {
+                &mut self.broad_budget
+            } else {
+                &mut self.truncated_sample_budget
+            };
+            if is_retry && self.confirmation_budget.try_take(now, 1, repeat_count) {
+                truncated_class = Some(HitClass::Broad);
+            } else if !budget.try_take(now, 1, repeat_count) {
+                return;
+            }
+        } else if scope == Scope::PAGE {
             let Some(request) = PageRequest::decode(&query.body.extension, &query.body.public_key)
             else {
                 return;
@@ -132,9 +151,10 @@ impl Responder {
                 // Queues drop a query's last hits first, and a probe must have the same risk as any file.
                 replies.shuffle(context.rng);
             } else if request.is_check {
-                if !self.truncated_sample_budget.try_take(now, 1, repeat_count) {
+                if !self.confirmation_budget.try_take(now, 1, repeat_count) {
                     return;
                 }
+                truncated_class = Some(HitClass::Broad);
             } else {
                 let all_replies = self.finder.find_all(context, &terms);
                 if self.pages.start_page(context, (link, query), &request, all_replies, is_common)
@@ -142,7 +162,8 @@ impl Responder {
                 {
                     return;
                 }
-                is_refused_page = true;
+                truncated_class =
+                    Some(if is_common { HitClass::Background } else { HitClass::Broad });
             }
         }
         let is_prioritized = !is_truncated
@@ -162,8 +183,7 @@ impl Responder {
             (false, _) if is_common_word => HitClass::Background,
             (false, _) if scope == Scope::PAGE => HitClass::Page,
             (false, _) => HitClass::Narrow,
-            // It has been charged above.
-            (true, false) if is_refused_page => HitClass::Broad,
+            (true, _) if let Some(class) = truncated_class => class,
             (true, false) if self.broad_budget.try_take(now, 1, repeat_count) => HitClass::Broad,
             (true, _) => HitClass::Background,
         };

@@ -9,7 +9,7 @@ use rand::RngExt;
 use super::budget::{self, RESULT_BYTES};
 use super::list_client::{ListClient, ListOwner};
 use super::lists::{Delivery, Holder, ListStatus};
-use super::paging::{MIN_CHECKED_COUNT, Paging};
+use super::paging::Paging;
 use super::replies::MAX_SAMPLE_LEN;
 use crate::endpoint::transfer::Source;
 use crate::endpoint::{Context, Path};
@@ -35,9 +35,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// which a link counts as down, and a search before that.
 const MAX_RESENT_AGE: Duration = Duration::from_secs(12);
 
-/// A round that ends this late shows that the node was paused, and may have missed hits.
-const MAX_TIMER_DELAY: Duration = Duration::from_secs(2);
-
 /// A search that has waited this long for an entry may reach it before its other friends do.
 const MIN_ENTRY_WAIT: Duration = Duration::from_millis(500);
 
@@ -45,7 +42,7 @@ const MIN_ENTRY_WAIT: Duration = Duration::from_millis(500);
 /// of the entry cannot tell the query from those of distant nodes.
 const RETRY_DELAY_S: Range<f64> = 20.0..30.0;
 
-/// The queries per second in the network from which a sample is not checked on suspicion, and only a
+/// The queries per second in the network from which a sample is confirmed only on request, and only a
 /// series is paged through: half of the reference peak, so that the checks never exceed it.
 const MAX_CHECKING_QUERY_RATE: f64 = 200.0;
 
@@ -83,12 +80,7 @@ pub enum SearchError {
 
 #[derive(Clone)]
 enum QueryPurpose {
-    /// A repetition is not sent again when its entry is lost, unless its original is.
-    Terms {
-        search: SearchId,
-        terms: Vec<Term>,
-        is_repetition: bool,
-    },
+    Terms { search: SearchId, terms: Vec<Term> },
     File(ContentHash),
 }
 
@@ -224,6 +216,9 @@ impl Searcher {
                 && search.paging.renew_allowances()
             {
                 search.set_state(context, id, SearchState::Paging);
+                if search.paging.is_sampling() {
+                    search.phase = Phase::Collecting;
+                }
             }
             search.report_change(context, id);
         }
@@ -281,7 +276,7 @@ impl Searcher {
                 Some(QueryPurpose::File(hash)) if !self.due_locators.contains(hash) => {
                     self.due_locators.push(*hash);
                 }
-                Some(QueryPurpose::Terms { search, is_repetition: false, .. }) => {
+                Some(QueryPurpose::Terms { search, .. }) => {
                     self.searches.entry(*search).and_modify(|search| search.phase = Phase::Due);
                 }
                 _ => {}
@@ -324,27 +319,29 @@ impl Searcher {
         if let ListOwner::Search(id) = owner {
             is_expected = self.searches.contains_key(&id);
             let is_refused = is_over_budget(&self.searches, &self.lists, id, &key);
+            // The files of a list that returns as a probe have been reported.
+            let is_reported = self.searches.get(&id).is_some_and(|search| {
+                matches!(description, Description::Listed(_, list) if list.is_directory())
+                    && search.list_status == ListStatus::Complete
+                    && search.paging.is_checked_again(&key)
+            });
             if let Some(search) = self.searches.get_mut(&id) {
                 // The next round's query must not show the true round trip to the hit's sender.
                 let arrived_at = context.now + query.hops.sample_hit_delay(context.rng);
                 search.paging.record_hit(arrived_at, (cell.label, cell.counter), key, flags);
-                // Among many copies, relays drop a rare file whose tag equals a popular one's.
-                let may_lack_hits = cell.marks.get_spare_rate() == 0.0
-                    || query.hits.len() >= MIN_CHECKED_COUNT
-                    || flags.is_throttled
-                    || search.paging.has_reached_narrow_limit();
                 // A lost list may be a lost series, so a long one is checked in a busy network too.
-                let has_long_list = matches!(description, Description::Listed(_, list) if list.file_count > MAX_SAMPLE_LEN);
-                if has_long_list || (may_lack_hits && has_spare_capacity(context)) {
+                if matches!(description, Description::Listed(_, list) if list.file_count > MAX_SAMPLE_LEN)
+                {
                     search.paging.mark_unreliable();
                 }
                 if is_refused {
                     search.paging.record_refusal(key);
                 }
                 search.reopen_list(context, id);
-                self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
+                self.poll_at =
+                    self.poll_at.into_iter().chain([search.get_timeout(context.now)]).min();
             }
-            if is_refused {
+            if is_refused || is_reported {
                 return None;
             }
         }
@@ -469,20 +466,20 @@ impl Searcher {
     fn advance_search(&mut self, context: &mut Context<'_>, id: SearchId) -> Option<()> {
         let now = context.now;
         let search = self.searches.get_mut(&id)?;
-        let mut is_repetition = false;
         if search.phase == Phase::Collecting
             && search.paging.get_repeat_time().is_some_and(|repeat_at| repeat_at <= now)
         {
-            is_repetition = has_spare_capacity(context);
+            let is_repetition = has_spare_capacity(context);
             search.paging.record_repetition(is_repetition);
             search.phase = if is_repetition { Phase::Due } else { Phase::Collecting };
         }
-        if search.phase == Phase::Collecting && now >= search.paging.get_round_end() {
-            if now >= search.expires_at.min(search.paging.get_round_end() + MAX_TIMER_DELAY) {
-                search.paging.mark_unreliable();
-            }
+        let has_all_hits =
+            search.phase == Phase::Collecting && now >= search.paging.get_round_end();
+        if has_all_hits && search.paging.get_confirmation_time().is_some_and(|time| now < time) {
+            search.report_state(context, id, search.paging.get_waiting_state());
+        } else if has_all_hits {
             let mut state = search.paging.end_round(!has_spare_capacity(context));
-            if state == SearchState::Paging && self.lists.is_exhausted(ListOwner::Search(id)) {
+            if !state.is_finished() && self.lists.is_exhausted(ListOwner::Search(id)) {
                 state = SearchState::Incomplete;
             }
             if state == SearchState::Complete
@@ -510,6 +507,9 @@ impl Searcher {
         let is_due = search.phase == Phase::Due && !search.is_paused;
         if is_due && context.entries.get_active().is_none() {
             search.waiting_since.get_or_insert(now);
+            if search.state == Some(SearchState::Confirming) {
+                search.report_state(context, id, SearchState::Paging);
+            }
         } else if is_due {
             let (key, public_key) = QueryKey::generate(context.rng);
             let mut body =
@@ -520,11 +520,8 @@ impl Searcher {
             }
             search.phase = Phase::Collecting;
             search.expires_at = now + HIT_TIMEOUT;
-            query = Some((
-                QueryPurpose::Terms { search: id, terms: search.terms.clone(), is_repetition },
-                key,
-                body,
-            ));
+            query =
+                Some((QueryPurpose::Terms { search: id, terms: search.terms.clone() }, key, body));
         }
         let query_id =
             query.and_then(|(purpose, key, body)| self.send_query(context, purpose, key, body));
@@ -537,7 +534,7 @@ impl Searcher {
                 search.retry_at = Some(now + delay);
             }
         }
-        self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
+        self.poll_at = self.poll_at.into_iter().chain([search.get_timeout(now)]).min();
         Some(())
     }
 
@@ -572,16 +569,20 @@ impl Searcher {
 
 impl Search {
     fn set_state(&mut self, context: &mut Context<'_>, id: SearchId, state: SearchState) {
-        self.phase = if state == SearchState::Paging { Phase::Due } else { Phase::Idle };
+        self.phase = if state.is_finished() { Phase::Idle } else { Phase::Due };
         self.report_state(context, id, state);
     }
 
-    /// Lets the round of a complete search collect a late hit, and withdraws the claim if it must.
+    /// Lets the round of a complete or unconfirmed search collect a late hit, and withdraws the claim
+    /// if it must.
     fn reopen_list(&mut self, context: &mut Context<'_>, id: SearchId) {
-        if self.phase == Phase::Idle && self.state != Some(SearchState::Incomplete) {
+        if self.state == Some(SearchState::Incomplete) && !self.paging.is_sampling() {
+            return;
+        }
+        if self.phase == Phase::Idle {
             self.phase = Phase::Collecting;
         }
-        if self.state == Some(SearchState::Complete) && self.paging.needs_next_round() {
+        if self.state.is_some() && self.paging.needs_next_round() {
             self.report_state(context, id, SearchState::Paging);
         }
     }
@@ -602,6 +603,7 @@ impl Search {
         let state = match self.list_status {
             _ if state == SearchState::Paging => state,
             ListStatus::Pending => SearchState::Paging,
+            _ if state == SearchState::Confirming => state,
             ListStatus::Complete if !self.has_more_own_files => state,
             ListStatus::Complete | ListStatus::Incomplete => SearchState::Incomplete,
         };
@@ -613,11 +615,14 @@ impl Search {
         }
     }
 
-    fn get_timeout(&self) -> Time {
+    fn get_timeout(&self, now: Time) -> Time {
         match self.phase {
             // Hits extend a round only until its query expires.
             Phase::Collecting => {
-                self.paging.get_repeat_time().unwrap_or(self.paging.get_round_end())
+                let round_end = self.paging.get_round_end();
+                // The state is reported at the end of the hits, before a confirmation is due.
+                let confirm_at = self.paging.get_confirmation_time().filter(|_| round_end <= now);
+                self.paging.get_repeat_time().or(confirm_at).unwrap_or(round_end)
             }
             Phase::Idle => self.retry_at.unwrap_or(self.expires_at),
             Phase::Due => self.expires_at,

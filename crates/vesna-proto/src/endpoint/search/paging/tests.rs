@@ -90,11 +90,16 @@ fn search_that_forged_hits_have_stopped_can_be_continued() {
 }
 
 #[test]
-fn hit_after_a_long_silence_starts_another_round() {
-    let (mut paging, flags) = (Paging::new(2), HitFlags::default());
-    assert_eq!(run_round(&mut paging, 0..1, 1, flags), SearchState::Complete);
-    paging.record_hit(Time::ZERO + 2 * MAX_SILENCE, (1, 0), ContentHash([1; 32]), flags);
-    assert_eq!(paging.end_round(false), SearchState::Paging);
+fn sample_is_complete_only_after_a_check_that_returns_its_probes_and_nothing_else() {
+    for (check_files, expected) in
+        [(0..3, SearchState::Complete), (0..2, SearchState::Paging), (0..4, SearchState::Paging)]
+    {
+        let (paging, flags) = (&mut Paging::new(2), HitFlags::default());
+        assert_eq!(run_round(paging, 0..3, 1, flags), SearchState::Confirming);
+        assert_eq!(start_page(paging), None);
+        record_hits(paging, check_files, 1, flags);
+        assert_eq!(paging.end_round(false), expected);
+    }
 }
 
 const MORE: HitFlags =
