@@ -71,6 +71,8 @@ pub(crate) enum LookupScope {
     Probe,
     /// See [`crate::Handle::restrict_to_network`].
     NetworkOnly,
+    /// Only revocations and redirects. The result is not kept, since it shows what was searched for.
+    Statements,
 }
 
 struct Search {
@@ -127,6 +129,17 @@ impl Resolver {
         self.finished.remove(&id)
     }
 
+    pub(crate) fn has_result(&self, id: ResolutionId) -> bool {
+        self.finished.contains_key(&id)
+    }
+
+    /// Stops `id`, and drops its result.
+    pub(crate) fn cancel_task(&mut self, protocol: &mut Protocol<Store>, id: ResolutionId) {
+        let searches = self.running.remove(&id).into_iter().flat_map(|task| task.searches);
+        searches.for_each(|search| protocol.stop_search(search.id));
+        self.finished.remove(&id);
+    }
+
     /// Returns the latest recent result whose edition has `hash` and `link`. Any key can announce
     /// another's hash.
     pub(crate) fn find_recent(&self, hash: &ContentHash, link: &StableLink) -> Option<&Resolution> {
@@ -178,7 +191,7 @@ impl Resolver {
             |_: &_, task: &mut Task| task.round_end <= now && !task.try_start_round(protocol, now);
         for (id, task) in Vec::from_iter(self.running.extract_if(.., is_finished)) {
             task.searches.iter().for_each(|search| protocol.stop_search(search.id));
-            if task.resolved.is_online {
+            if task.resolved.is_online && task.scope != LookupScope::Statements {
                 self.recent.push_back((now + RESULT_LIFETIME, task.resolved.resolution.clone()));
             }
             self.finished.insert(id, task.resolved);
@@ -206,6 +219,9 @@ impl Task {
         let mut texts = self.resolved.resolution.list_search_texts();
         if self.scope == LookupScope::Probe {
             texts = Vec::from_iter(texts.pop());
+        } else if self.scope == LookupScope::Statements {
+            // The last text is that of the editions, unless a key is revoked.
+            texts.pop_if(|_| self.resolved.resolution.find_revoked_key().is_none());
         }
         let is_unsent =
             |searches: &[Search], text: &String| searches.iter().all(|search| search.text != *text);

@@ -9,6 +9,7 @@ mod editions;
 mod naming;
 mod order;
 mod results;
+mod signers;
 mod suggestions;
 mod updates;
 
@@ -21,6 +22,7 @@ use vesna_store::EditionStatus;
 
 use self::claims::Claims;
 use self::results::{Hit, Results};
+use self::signers::Signers;
 pub use self::updates::{
     SearchAlias, SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
     Suggestion,
@@ -61,6 +63,7 @@ struct Search {
     id: SearchId,
     text: String,
     results: Results,
+    signers: Signers,
     is_network_only: bool,
     /// `None` until the first round has ended.
     paging_state: Option<PagingState>,
@@ -100,7 +103,7 @@ impl Searches {
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
         (self.running.values())
-            .map(|(_, subscriber)| subscriber.get_timeout())
+            .map(|(search, subscriber)| search.get_timeout(subscriber))
             .chain(self.suspended.front().map(|&(expiry_time, _)| expiry_time))
             .chain(self.claims.poll_timeout())
             .min()
@@ -156,13 +159,19 @@ impl Searches {
             let known = store.library().get_listener_resolution(link.clone());
             claim.edition_status = known.get_status(link.key, claim.serial);
         }
-        let publisher = (collection.as_ref())
+        let key = (collection.as_ref())
             .filter(|claim| claim.edition_status == EditionStatus::Current)
-            .and_then(|claim| store.library().find_publisher_name(claim.publisher_key?));
+            .and_then(|claim| claim.publisher_key);
+        let publisher = key.and_then(|key| store.library().find_publisher_name(key));
         let is_held = !is_network_only && store.library().has_file(&file.hash);
         let file = self.claims.intern_file(file);
         let Some(search) = self.find_search(id) else { return };
-        search.results.add_hit(Hit { file, collection, publisher, is_held, source_count });
+        let hit = Hit { file, collection, publisher, is_held, source_count };
+        // A lookup for a hit that does not match would let anyone test for any publisher.
+        match key.filter(|_| hit.publisher.is_some() && search.results.query.rank_file(&hit.file).is_ok()) {
+            Some(key) => search.signers.add_hit(context, key, hit),
+            None => search.results.add_hit(hit),
+        }
         self.publish_updates(context, id);
     }
 
@@ -181,8 +190,9 @@ impl Searches {
         let now = context.now;
         let is_online = context.protocol.get_active_entry().is_some();
         let has_changed = std::mem::replace(&mut self.is_online, is_online) != is_online;
-        let is_due = |subscriber: &Subscriber| has_changed || subscriber.get_timeout() <= now;
-        let due_searches = self.running.iter().filter(|(_, (_, subscriber))| is_due(subscriber));
+        let due_searches = self.running.iter().filter(|(_, (search, subscriber))| {
+            has_changed || search.get_timeout(subscriber) <= now || search.signers.has_result(context)
+        });
         for id in Vec::from_iter(due_searches.map(|(&id, _)| id)) {
             self.publish_updates(context, id);
         }
@@ -236,6 +246,7 @@ impl Searches {
     fn publish_updates(&mut self, context: &mut Context, id: SearchId) {
         let Some((search, subscriber)) = self.running.get_mut(&id) else { return };
         let now = context.now;
+        search.signers.poll_hits(context).into_iter().for_each(|hit| search.results.add_hit(hit));
         let mut state = search.get_state(context.protocol.get_active_entry().is_some());
         let is_waiting =
             matches!(state, SearchState::Searching | SearchState::Paging | SearchState::Confirming);
@@ -250,6 +261,9 @@ impl Searches {
             subscriber.latest_end <= now || (subscriber.earliest_end.is_none() && !is_waiting);
         if is_final && is_waiting {
             state = SearchState::Incomplete;
+        }
+        if is_final {
+            search.cancel_lookups(context);
         }
         let has_changed = subscriber.reported_state.replace(state) != Some(state);
         let order = subscriber.poll_order(now, &mut search.results, has_changed || is_final);
@@ -284,7 +298,8 @@ impl Searches {
     }
 
     fn end_search(&mut self, context: &mut Context, id: SearchId, state: SearchState) {
-        let Some((search, _)) = self.running.remove(&id) else { return };
+        let Some((mut search, _)) = self.running.remove(&id) else { return };
+        search.cancel_lookups(context);
         let is_unfinished = match state {
             SearchState::Offline => search.paging_state.is_some(),
             _ => state == SearchState::Incomplete,
@@ -340,14 +355,24 @@ impl Search {
         Ok(Self {
             id,
             results: Results::new(Query::parse(&text)),
+            signers: Signers::default(),
             text,
             is_network_only,
             paging_state: None,
         })
     }
 
+    fn get_timeout(&self, subscriber: &Subscriber) -> Instant {
+        self.signers.poll_timeout().into_iter().fold(subscriber.get_timeout(), Instant::min)
+    }
+
+    fn cancel_lookups(&mut self, context: &mut Context) {
+        self.signers.cancel_lookups(context).into_iter().for_each(|hit| self.results.add_hit(hit));
+    }
+
     fn get_state(&self, is_online: bool) -> SearchState {
         match self.paging_state {
+            Some(_) if is_online && self.signers.has_waiting_hits() => SearchState::Paging,
             Some(PagingState::Complete) if !self.results.has_omissions() => SearchState::Complete,
             Some(PagingState::Complete | PagingState::Incomplete) => SearchState::Incomplete,
             None | Some(PagingState::Paging | PagingState::Confirming) if !is_online => {
@@ -362,6 +387,6 @@ impl Search {
     /// A suspended search may have become complete, and still has results to deliver.
     fn can_continue(&self) -> bool {
         let has_pages = self.paging_state.is_some_and(|state| state != PagingState::Complete);
-        (has_pages && !self.results.is_exhausted()) || self.results.has_changes()
+        (has_pages && !self.results.is_exhausted()) || self.results.has_changes() || self.signers.has_waiting_hits()
     }
 }

@@ -54,7 +54,7 @@ pub struct SearchResult {
     pub is_held: bool,
     /// What the file lists, if it is a collection.
     pub collection: Option<Box<CollectionClaim>>,
-    /// The user's name for the publisher that has signed the collection. No revocation was looked up.
+    /// The user's name for the publisher that has signed the collection. A lookup has found no revocation.
     pub publisher: Option<String>,
 }
 
@@ -104,7 +104,7 @@ pub struct SearchAlias {
 pub enum SearchState {
     /// The first answers are awaited. Never final.
     Searching,
-    /// Holders have more, and are being asked for it. Never final.
+    /// Holders are being asked for more, or for the revocation of a signer. Never final.
     Paging,
     /// No holder has said that it has more, and a second query has yet to confirm that. Never final.
     Confirming,

@@ -238,13 +238,17 @@ fn search_does_not_verify_an_edition_whose_revocation_is_known() {
 }
 
 #[test]
-fn search_names_the_signer_and_only_opening_the_edition_verifies_it() {
+fn search_names_a_signer_only_if_a_lookup_finds_no_revocation() {
     let [seized, listener, colleague] = &start_line();
     let link = get_stable_link(&publish_episode(seized, "1.mp3"));
     listener.expect_success(&["publisher", "add", "Архив", &link]);
-    publish_revocation(seized, colleague);
     let line = listener.search_first_line(&["эфир", "collection"]);
     assert!(line.contains("  signed by Архив ") && !line.contains("verified"), "{line}");
+    publish_revocation(seized, colleague);
+    let line = listener.search_first_line(&["эфир", "collection"]);
+    assert!(line.contains("revoked key") && !line.contains("signed by"), "{line}");
+    let lines = listener.expect_success(&["search", "эфир", "collection", "--timeout", "4"]);
+    assert!(!lines.contains("signed by"), "{lines}");
     let listing = listener.build_command(&["collection", "show", &link]).output().unwrap();
     let notices = String::from_utf8(listing.stderr).unwrap();
     assert!(notices.contains("revoked") && !notices.contains("Verified"), "{notices}");
