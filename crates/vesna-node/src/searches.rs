@@ -168,7 +168,9 @@ impl Searches {
         let Some(search) = self.find_search(id) else { return };
         let hit = Hit { file, collection, publisher, is_held, source_count };
         // A lookup for a hit that does not match would let anyone test for any publisher.
-        match key.filter(|_| hit.publisher.is_some() && search.results.query.rank_file(&hit.file).is_ok()) {
+        match key.filter(|_| {
+            hit.publisher.is_some() && search.results.query.rank_file(&hit.file).is_ok()
+        }) {
             Some(key) => search.signers.add_hit(context, key, hit),
             None => search.results.add_hit(hit),
         }
@@ -191,7 +193,9 @@ impl Searches {
         let is_online = context.protocol.get_active_entry().is_some();
         let has_changed = std::mem::replace(&mut self.is_online, is_online) != is_online;
         let due_searches = self.running.iter().filter(|(_, (search, subscriber))| {
-            has_changed || search.get_timeout(subscriber) <= now || search.signers.has_result(context)
+            has_changed
+                || search.get_timeout(subscriber) <= now
+                || search.signers.has_result(context)
         });
         for id in Vec::from_iter(due_searches.map(|(&id, _)| id)) {
             self.publish_updates(context, id);
@@ -387,6 +391,8 @@ impl Search {
     /// A suspended search may have become complete, and still has results to deliver.
     fn can_continue(&self) -> bool {
         let has_pages = self.paging_state.is_some_and(|state| state != PagingState::Complete);
-        (has_pages && !self.results.is_exhausted()) || self.results.has_changes() || self.signers.has_waiting_hits()
+        (has_pages && !self.results.is_exhausted())
+            || self.results.has_changes()
+            || self.signers.has_waiting_hits()
     }
 }

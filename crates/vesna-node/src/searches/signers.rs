@@ -36,12 +36,7 @@ enum Lookup {
 
 impl Signers {
     /// Keeps `hit`, which `key` has signed, until [`Self::poll_hits`] returns it.
-    pub(super) fn add_hit(
-        &mut self,
-        context: &mut Context,
-        key: PublisherKey,
-        hit: Hit,
-    ) {
+    pub(super) fn add_hit(&mut self, context: &mut Context, key: PublisherKey, hit: Hit) {
         let signer = self.0.entry(key).or_insert_with(|| {
             let delay = Duration::from_secs_f64(context.rng.random_range(LOOKUP_DELAY_S));
             Signer { lookup: Lookup::Due(context.now + delay), waiting_hits: BTreeMap::new() }
@@ -55,7 +50,7 @@ impl Signers {
         for (&key, Signer { lookup, waiting_hits }) in &mut self.0 {
             match lookup {
                 Lookup::Due(at) if *at <= context.now => {
- let statements = find_statements(context, key);
+                    let statements = find_statements(context, key);
                     let Context { resolver, protocol, time, .. } = context;
                     let scope = LookupScope::Statements;
                     let id = resolver.start_task(protocol, *time, statements, scope);

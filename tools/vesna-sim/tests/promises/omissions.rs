@@ -199,6 +199,46 @@ fn holder_of_many_matches_answers_every_search_for_a_common_word() {
 }
 
 #[test]
+fn saturated_holder_answers_the_confirmation_that_a_user_asks_for() {
+    const SEARCH_COUNT: usize = 20;
+    for has_other_holder in [false, true] {
+        check_seeds(2, |rng| {
+            let mut scenario = build_star(rng);
+            // The holder can answer about a third of 250 queries a second.
+            scenario.lines[2].up_kbit = 400.0;
+            let titles = Vec::from_iter((10_000..21_000).map(|number| format!("lecture {number}")));
+            titles.iter().for_each(|title| add_files(&mut scenario, 2, title, 1));
+            add_searches(
+                &mut scenario,
+                5,
+                &titles[SEARCH_COUNT..],
+                titles.len() - SEARCH_COUNT,
+                250.0,
+            );
+            for (index, title) in titles[..SEARCH_COUNT].iter().enumerate() {
+                add_files(&mut scenario, 3, title, has_other_holder.into());
+                let (id, at_s) = (scenario.actions.len(), START_S + 5.0 + index as f64 / 10.0);
+                scenario.actions.push(create_search(id, at_s, 0, title));
+            }
+            let mut network = start_network(rng, &scenario);
+            network.node_mut(0).set_interceptor(SearchObserver::default());
+            network.run_until(to_duration(START_S + 17.0));
+            for number in 1..=SEARCH_COUNT as u64 {
+                let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+                protocol.continue_search(now, SearchId(number));
+                network.run_for(to_duration(0.5));
+            }
+            network.run_until(to_duration(START_S + 48.0));
+            let SearchObserver(lists) = network.node(0).get_interceptor().unwrap();
+            let outcomes =
+                Vec::from_iter(lists.values().map(|(hashes, state)| (hashes.len(), *state)));
+            let expected = (1 + usize::from(has_other_holder), Some(SearchState::Complete));
+            assert_eq!(outcomes, [expected; SEARCH_COUNT]);
+        });
+    }
+}
+
+#[test]
 fn broad_searches_share_a_memory_budget_and_continue_to_their_end() {
     const HOLDER_COUNT: NodeId = 80;
     const FILE_COUNT: usize = 8 * HOLDER_COUNT as usize;

@@ -422,6 +422,9 @@ impl Paging {
         self.failed_round_count = 0;
         self.is_continued = true;
         self.has_refusal = false;
+        if self.repetition == Repetition::Skipped {
+            self.repetition = Repetition::Pending;
+        }
         self.found_hashes.len() <= MAX_LISTED_COUNT
     }
 

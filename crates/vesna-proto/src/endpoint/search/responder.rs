@@ -26,6 +26,9 @@ const MAX_NARROW_HIT_RATE: f64 = 2500.0;
 /// The rate of hits that retries get first, relative to that of narrow hits. Anyone can claim a retry.
 const RETRY_SHARE: f64 = 0.2;
 
+/// The retry count as which a saturated holder takes a check. Its narrow hits leave none for a page.
+const CHECK_RETRY_COUNT: u8 = 2;
+
 /// The bytes that a typical hit takes of an uplink.
 const HIT_LEN: f64 = 400.0;
 
@@ -129,14 +132,14 @@ impl Responder {
         };
         // The class of a hit that says *more*, if it has been charged.
         let mut truncated_class = None;
+        let mut retry_count = query.body.get_retry_count();
         if scope == Scope::SAMPLE && is_truncated {
-            let is_retry = query.body.get_retry_count() > 0;
             let budget = if is_common_word {
                 &mut self.broad_budget
             } else {
                 &mut self.truncated_sample_budget
             };
-            if is_retry && self.confirmation_budget.try_take(now, 1, repeat_count) {
+            if retry_count > 0 && self.confirmation_budget.try_take(now, 1, repeat_count) {
                 truncated_class = Some(HitClass::Broad);
             } else if !budget.try_take(now, 1, repeat_count) {
                 return;
@@ -147,6 +150,9 @@ impl Responder {
                 return;
             };
             if !is_truncated {
+                if request.is_check && self.narrow_budget.is_depleted(now) {
+                    retry_count = CHECK_RETRY_COUNT;
+                }
                 select_page_replies(context, &request, &mut replies);
                 // Queues drop a query's last hits first, and a probe must have the same risk as any file.
                 replies.shuffle(context.rng);
@@ -167,7 +173,7 @@ impl Responder {
             }
         }
         let is_prioritized = !is_truncated
-            && self.retry_budget.has_retry_budget(now, query.body.get_retry_count())
+            && self.retry_budget.has_retry_budget(now, retry_count)
             && self.retry_budget.try_take(now, replies.len(), repeat_count);
         let is_throttled = !is_truncated
             && !is_prioritized
@@ -181,7 +187,7 @@ impl Responder {
         let class = match (is_truncated, is_common) {
             // A common word has few matches in a small library, and is broad all the same.
             (false, _) if is_common_word => HitClass::Background,
-            (false, _) if scope == Scope::PAGE => HitClass::Page,
+            (false, _) if scope == Scope::PAGE && !is_prioritized => HitClass::Page,
             (false, _) => HitClass::Narrow,
             (true, _) if let Some(class) = truncated_class => class,
             (true, false) if self.broad_budget.try_take(now, 1, repeat_count) => HitClass::Broad,
@@ -237,6 +243,11 @@ impl AnswerBudget {
     /// Replaces the charge for a typical hit by that for one which takes `line_time_s` of its line.
     fn correct_charge(&mut self, line_time_s: f64) {
         self.bucket.take(self.rate * line_time_s.max(1.0 / MAX_NARROW_HIT_RATE) - 1.0);
+    }
+
+    /// Returns whether the balance is down to what repeated targets leave to others.
+    fn is_depleted(&mut self, now: Time) -> bool {
+        self.bucket.refill(now) < self.max_reserve
     }
 
     /// Returns whether the balance exceeds what a retry with `retry_count` leaves to later retries.

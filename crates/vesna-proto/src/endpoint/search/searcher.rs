@@ -216,7 +216,8 @@ impl Searcher {
                 && search.paging.renew_allowances()
             {
                 search.set_state(context, id, SearchState::Paging);
-                if search.paging.is_sampling() {
+                // An empty sample is sent again instead, since saturated relays pass retries first.
+                if search.paging.is_sampling() && !search.paging.is_empty() {
                     search.phase = Phase::Collecting;
                 }
             }
@@ -469,7 +470,7 @@ impl Searcher {
         if search.phase == Phase::Collecting
             && search.paging.get_repeat_time().is_some_and(|repeat_at| repeat_at <= now)
         {
-            let is_repetition = has_spare_capacity(context);
+            let is_repetition = has_spare_capacity(context) || search.paging.is_continued();
             search.paging.record_repetition(is_repetition);
             search.phase = if is_repetition { Phase::Due } else { Phase::Collecting };
         }
