@@ -129,6 +129,7 @@ impl EventLoop {
         self.context.protocol.handle_timeout(time);
         self.handle_protocol_events();
         let Context { links, protocol, .. } = &mut self.context;
+        links.set_active_entry(protocol.get_active_entry());
         links.transmit(now, socket, &mut |lane, is_ready| {
             protocol.poll_message(time, lane, is_ready)
         });

@@ -1,10 +1,15 @@
 //! The owner's download limit, which friends enforce: each is told its share, and paces to it.
 //!
-//! Shares are max-min fair by recent use, and always sum to the limit. Rates are in IP bytes per
+//! Shares are max-min fair by recent use, and always sum to the limit. The active entry's share comes
+//! first up to [`MAX_SEARCH_SHARE`], or other friends' traffic would hide this node's files. Rates are in IP bytes per
 //! second.
 
 use std::time::{Duration, Instant};
 
+use vesna_proto::LinkId;
+
+use super::Links;
+use crate::congestion::path::MIN_FRIEND_LIMIT;
 use crate::peer::Peer;
 use crate::transport::signal::Signal;
 
@@ -13,6 +18,15 @@ pub(crate) const DIVISION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The share whose half carries an entry's summaries at over twice the peak: 256 kbit/s.
 const MAX_SEARCH_SHARE: f64 = 32_000.0;
+
+impl Links {
+    /// Names the friend that brings this node the queries for its own files.
+    pub fn set_active_entry(&mut self, link: Option<LinkId>) {
+        for peer in &mut self.peers {
+            peer.download_share.is_active_entry = Some(peer.link) == link;
+        }
+    }
+}
 
 /// Divides `limit` among the connected friends, and signals the shares that have changed.
 pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer]) {
@@ -26,8 +40,20 @@ pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer])
         .collect();
     demands.sort_by(|left, right| left.0.total_cmp(&right.0));
     let (mut remainder, count) = (limit.unwrap_or_default(), demands.len());
+    let max_reserve = MAX_SEARCH_SHARE.min(remainder - MIN_FRIEND_LIMIT * (count as f64 - 1.0));
+    let entry_index = demands.iter().position(|(_, peer)| peer.download_share.is_active_entry);
+    let mut reserve = entry_index.map_or(0.0, |index| demands[index].0.min(max_reserve));
     for (index, (demand, _)) in demands.iter_mut().enumerate() {
-        *demand = demand.min(remainder / (count - index) as f64);
+        let open_count = (count - index) as f64;
+        let fair_share = remainder / open_count;
+        *demand = demand.min(if Some(index) == entry_index {
+            fair_share.max(std::mem::take(&mut reserve))
+        } else if reserve > 0.0 {
+            // The entry is among the friends that follow.
+            fair_share.min((remainder - reserve) / (open_count - 1.0))
+        } else {
+            fair_share
+        });
         remainder -= *demand;
     }
     // Beside bulk, searches stop at half of a share, so small shares first grow to 2.5 times their use.

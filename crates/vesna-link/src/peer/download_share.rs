@@ -9,6 +9,7 @@ use crate::congestion::path::MIN_FRIEND_LIMIT;
 pub(crate) struct DownloadShare {
     /// What the friend was last told; `None` is no limit.
     pub(crate) rate: Option<f64>,
+    pub(crate) is_active_entry: bool,
     /// The time of the last division, and the bytes received until then.
     baseline: Option<(Instant, u64)>,
 }

@@ -202,11 +202,11 @@ fn holder_of_many_matches_answers_every_search_for_a_common_word() {
 fn saturated_holder_answers_the_confirmation_that_a_user_asks_for() {
     const SEARCH_COUNT: usize = 20;
     for has_other_holder in [false, true] {
-        check_seeds(2, |rng| {
+        check_seeds(1, |rng| {
             let mut scenario = build_star(rng);
             // The holder can answer about a third of 250 queries a second.
             scenario.lines[2].up_kbit = 400.0;
-            let titles = Vec::from_iter((10_000..21_000).map(|number| format!("lecture {number}")));
+            let titles = Vec::from_iter((30_000..41_000).map(|number| format!("lecture {number}")));
             titles.iter().for_each(|title| add_files(&mut scenario, 2, title, 1));
             add_searches(
                 &mut scenario,

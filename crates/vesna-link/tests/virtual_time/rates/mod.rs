@@ -179,6 +179,29 @@ fn searches_pass_beside_idle_friends_under_a_small_download_limit() {
 }
 
 #[test]
+fn searches_of_the_active_entry_pass_while_other_friends_fill_the_download_limit() {
+    let count_messages = |download_bits_per_s| {
+        let mut star = Star::new(3, Line::FIBER, &[Line::FIBER; 9]);
+        star.network.nodes[0].search_len = 0;
+        let limits = RateLimits { upload_bits_per_s: None, download_bits_per_s };
+        star.network.nodes[0].links.set_rate_limits(limits);
+        star.network.run_for(10.0);
+        let entry = star.ends[4][0];
+        star.network.nodes[0].links.set_active_entry(Some(entry.link));
+        star.network.run_for(20.0);
+        star.measure_goodput(30.0);
+        let count = |end| star.network.get_friend(end).search_delays.len() as f64;
+        [entry, star.ends[0][0]].map(count)
+    };
+    let [unlimited_count, _] = count_messages(None);
+    for limit_kbit in [200, 500, 1000] {
+        let [entry_count, other_count] = count_messages(Some(limit_kbit * 1000));
+        assert_ratio(entry_count, unlimited_count, 0.98, 1.1);
+        assert!(other_count > 0.0, "another friend has no share of {limit_kbit} kbit/s");
+    }
+}
+
+#[test]
 fn download_starts_beside_searches_that_exceed_the_download_limit() {
     let mut star = Star::new(3, Line::FIBER, &[Line::FIBER]);
     star.network.nodes[0].search_len = 0;
