@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 use vesna_proto::{ContentHash, Event, SearchId, SearchState};
 use vesna_scenario::{File, Link, Scenario};
