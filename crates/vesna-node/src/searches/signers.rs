@@ -31,7 +31,7 @@ struct Signer {
 enum Lookup {
     Due(Instant),
     Running(ResolutionId),
-    Finished(Resolved),
+    Finished(Box<Resolved>),
 }
 
 impl Signers {
@@ -57,7 +57,7 @@ impl Signers {
                     *lookup = Lookup::Running(id);
                 }
                 Lookup::Running(id) if let Some(resolved) = context.resolver.take_result(*id) => {
-                    *lookup = Lookup::Finished(resolved);
+                    *lookup = Lookup::Finished(resolved.into());
                 }
                 _ => {}
             }
