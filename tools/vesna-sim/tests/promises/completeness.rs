@@ -414,6 +414,19 @@ fn holder_is_found_whenever_its_chosen_entry_replaces_its_fallback() {
     }
 }
 
+/// The holder that arrives sends what a forger would: the file of the first hit, and an end.
+#[test]
+#[should_panic(expected = "known issue: a stranger confirms for a holder that left")]
+fn known_issue_holder_of_the_named_file_confirms_for_one_that_left() {
+    let outcome = swap_holders(&mut StdRng::seed_from_u64(0), 0..99);
+    assert!(outcome.0 >= 99);
+    assert_ne!(
+        outcome,
+        (99, Some(SearchState::Complete)),
+        "known issue: a stranger confirms for a holder that left"
+    );
+}
+
 #[test]
 fn forged_hits_for_250_files_displace_no_true_hit_for_good() {
     check_seeds(4, |rng| {
@@ -442,4 +455,13 @@ fn every_hit_crosses_20_relays() {
     for relay_count in [15, 18, 20] {
         check_seeds(16, |rng| assert_eq!(count_distant_results(rng, relay_count), 12));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: routes overflow beyond 20 relays")]
+fn known_issue_hits_are_lost_across_24_relays() {
+    let count_results = |seed| count_distant_results(&mut StdRng::seed_from_u64(seed), 24);
+    let result_count: usize = (0..8).map(count_results).sum();
+    assert!(result_count > 0);
+    assert_eq!(result_count, 8 * 12, "known issue: routes overflow beyond 20 relays");
 }
