@@ -67,7 +67,7 @@ impl EntryList {
     pub(crate) fn remove(&mut self, id: u64) -> Option<Box<DownloadEntry>> {
         let entry = self.entries.remove(&id)?;
         self.by_hash.remove(&(entry.hash, id));
-        self.playbacks.mark_stale(entry.hash);
+        self.playbacks.mark_stale(id, entry.hash);
         if let Some(path) = entry.get_saved_path() {
             self.by_saved_path.remove(&(path.to_owned(), id));
         }

@@ -11,6 +11,8 @@ pub(crate) struct Playbacks {
     pub(crate) by_hash: BTreeMap<ContentHash, Playback>,
     /// The keys of `by_hash` of which an entry has changed since they were last checked.
     pub(crate) stale_hashes: BTreeSet<ContentHash>,
+    /// The keys of `by_hash` that have no download, by the ID of a collection that has lost them.
+    pub(crate) retained_hashes: BTreeMap<u64, BTreeSet<ContentHash>>,
     pub(crate) unstored_hashes: BTreeSet<ContentHash>,
     /// Those that the last [`Self::take_changes`] has returned.
     taken_hashes: BTreeSet<ContentHash>,
@@ -25,7 +27,9 @@ impl Playbacks {
         self.by_hash.get(&hash).copied()
     }
 
-    pub(crate) fn mark_stale(&mut self, hash: ContentHash) {
+    /// Must be called when the entry `id`, which has `hash`, changes or ends.
+    pub(crate) fn mark_stale(&mut self, id: u64, hash: ContentHash) {
+        self.stale_hashes.extend(self.retained_hashes.remove(&id).into_iter().flatten());
         if self.by_hash.contains_key(&hash) {
             self.stale_hashes.insert(hash);
         }

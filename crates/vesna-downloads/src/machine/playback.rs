@@ -69,12 +69,32 @@ impl Downloads {
     }
 
     /// Erases the playbacks whose last download has been deleted or cancelled, or is gone.
+    ///
+    /// A listed collection that has lost all of its files may have been moved, and the user may locate it.
+    /// So it keeps the playbacks of the files that it lists, except those that the user has deleted.
     pub(super) fn erase_orphaned_playbacks(&mut self) {
-        while let Some(hash) = self.entries.playbacks.stale_hashes.pop_first() {
-            if self.find_playable_entry(hash).is_none() {
-                self.store_playback(hash, None);
+        let mut hashes = std::mem::take(&mut self.entries.playbacks.stale_hashes);
+        hashes.retain(|&hash| self.find_playable_entry(hash).is_none());
+        if hashes.is_empty() {
+            return;
+        }
+        let mut retained = Vec::new();
+        for (entry, collection) in self.iter_collections() {
+            if collection.is_cleared
+                || self.entries.iter_members(entry.id).any(DownloadEntry::has_file)
+            {
+                continue;
+            }
+            for (index, file) in collection.listing.files.iter().enumerate() {
+                if !collection.declined.contains(&index) && hashes.remove(&file.hash) {
+                    retained.push((entry.id, file.hash));
+                }
             }
         }
+        for (id, hash) in retained {
+            self.entries.playbacks.retained_hashes.entry(id).or_default().insert(hash);
+        }
+        hashes.into_iter().for_each(|hash| self.store_playback(hash, None));
     }
 
     fn store_playback(&mut self, hash: ContentHash, playback: Option<Playback>) {

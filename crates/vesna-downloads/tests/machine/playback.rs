@@ -1,6 +1,6 @@
 use vesna_downloads::{DownloadState, Playback, Presence, Removal};
 
-use crate::collections::{create_listing, open_collection};
+use crate::collections::{complete_episodes, create_listing, open_collection};
 use crate::harness::{Harness, create_hash, create_request};
 
 fn set_position(harness: &mut Harness, number: usize, position_s: u32) -> bool {
@@ -50,6 +50,39 @@ fn position_is_erased_with_a_download_that_is_deleted_cancelled_or_gone() {
     assert!((1..=4).all(|number| !set_position(&mut harness, number, 10)));
     harness.commit_changes();
     assert!(harness.database.playbacks.is_empty());
+}
+
+#[test]
+fn collection_without_any_file_keeps_its_positions_until_it_is_removed() {
+    for presence in [Some(Presence::Gone), None] {
+        let mut harness = Harness::new();
+        let id = open_collection(&mut harness, 100, create_listing(0..2, None));
+        complete_episodes(&mut harness, 0..2);
+        assert!(set_position(&mut harness, 0, 10) && set_position(&mut harness, 1, 20));
+        let paths = Vec::from_iter(harness.records.keys().cloned());
+        paths.iter().for_each(|path| harness.change_record(path, presence));
+        harness.restart();
+        harness.commit_changes();
+        assert_eq!(harness.database.playbacks.len(), 2, "{presence:?}");
+
+        remove_download(&mut harness, id, Removal::KeepFile);
+        harness.commit_changes();
+        assert!(harness.database.playbacks.is_empty(), "{presence:?}");
+    }
+}
+
+#[test]
+fn position_is_erased_with_the_last_file_that_the_user_deletes_from_a_collection() {
+    for file_count in [1, 2] {
+        let mut harness = Harness::new();
+        open_collection(&mut harness, 100, create_listing(0..file_count, Some("key")));
+        complete_episodes(&mut harness, 0..1);
+        assert!(set_position(&mut harness, 0, 10));
+        let member_id = harness.downloads.find_playable_download(create_hash(0)).unwrap().id;
+        remove_download(&mut harness, member_id, Removal::DeleteFile);
+        harness.commit_changes();
+        assert!(harness.database.playbacks.is_empty(), "{file_count} files");
+    }
 }
 
 #[test]
