@@ -16,8 +16,8 @@ use vesna_node::{ConnectionProblem, Friend, FriendName, Transport};
 
 use super::entry::{ENTRY_NOTICE, describe_online_share, report_missing_entry};
 use super::output::{
-    Format, can_prompt, confirm_action, format_rate, is_interactive, print_notice, prompt_answer,
-    prompt_paragraph, read_input,
+    Format, can_prompt, format_rate, is_interactive, print_notice, prompt_answer, prompt_paragraph,
+    read_input,
 };
 use super::proxy::{FriendProxyArguments, describe_proxy};
 use crate::api::Client;
@@ -61,7 +61,8 @@ pub(super) enum FriendCommand {
     Verify {
         /// The name in `friend list`
         name: String,
-        /// The number that the friend reads to you [default: show it, and ask]
+        /// The number that the friend reads to you; required without a terminal
+        /// [default in a terminal: show your own, and ask for yes or no]
         #[arg(value_name = "DIGITS", required = !can_prompt())]
         safety_number: Vec<String>,
         /// Make the friend an entry, who may know what you listen to and share
@@ -230,8 +231,9 @@ fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) ->
                 print_notice(format_args!("Safety number: {number}"));
                 let question =
                     format!("Has {name} read you the same number, by phone or in person?");
+                // Digits, or any other text, are no refusal, which would advise a removal.
                 ensure!(
-                    confirm_action(&question)?,
+                    prompt_answer(&format!("{question} [y/N] "))? == Some(true),
                     "{name} stays unverified; if the numbers differ, remove this friend"
                 );
                 request.safety_number = number;

@@ -1,10 +1,13 @@
 //! Changes of the friend list under kills and a failing disk.
 
+use std::io::Write;
+use std::process::{Command, Stdio};
+
 use serde_json::{Value, json};
 
 use crate::backup::{export_to_new_home, import_and_run};
 use crate::downloads::connect_client;
-use crate::harness::{TestNode, start_line, wait_until};
+use crate::harness::{TestNode, get_binary_path, start_line, wait_until};
 use crate::operator::change_settings;
 
 /// Returns the stored part of each friend's description.
@@ -102,4 +105,24 @@ fn invite_warns_unless_it_has_a_public_address() {
     let changes = json!({ "advertised_addresses": ["192.0.2.7:20000"] });
     change_settings(&connect_client(&node), &changes).unwrap();
     assert!(!has_warning("Vera"));
+}
+
+#[test]
+fn verify_asks_again_after_digits() {
+    let [node, _next] = start_line();
+    let command = r#""$VESNA" --data-dir data friend verify next --no-entry"#;
+    // `script` of util-linux runs the command on a pseudoterminal.
+    let mut process = Command::new("script")
+        .args(["--quiet", "--command", command, "/dev/null"])
+        .env("VESNA", get_binary_path())
+        .env("SHELL", "/bin/sh")
+        .current_dir(node.resolve_path(""))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut input = process.stdin.take().unwrap();
+    input.write_all(b"12345 67890\ny\n").unwrap();
+    let screen = String::from_utf8(process.wait_with_output().unwrap().stdout).unwrap();
+    assert!(screen.contains("Answer y or n.") && screen.contains("next is verified"), "{screen}");
 }
