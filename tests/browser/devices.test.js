@@ -52,6 +52,7 @@ const SCOPE = [
   "POST /api/playback",
   "PUT /api/playback/{hash}",
   "GET /api/playback/{hash}/timeline",
+  "GET /api/playback/{hash}/header",
   "GET /api/content/{hash}",
   "GET /api/content/stream/{hash}",
 ];
@@ -233,6 +234,22 @@ test("the phone goes on playing from its position when its network returns", asy
   await phone.route("**/api/**", (route) => route.abort());
   await phone.waitForFunction(() => document.querySelector("video").src === "");
   await phone.unroute("**/api/**");
+  await waitForAudio(phone, 100);
+  await clickButton(phone, "Close the player");
+});
+
+test("the phone stays silent after a lock, until Play is pressed", async () => {
+  await clickButton(findRow(phone, FIRST_NAME), "Play");
+  await phone.waitForFunction(() => document.querySelector("video").readyState > 1);
+  await seekTo(phone, 100);
+  await waitForAudio(phone, 100);
+  await owner.sendRequest("POST", "lock");
+  await phone.waitForFunction(() => document.querySelector("video").src === "");
+  await (await openPage(owner)).close();
+  await phone.waitForFunction(() => document.querySelector("video").readyState > 1);
+  assert.ok(await phone.evaluate(() => document.querySelector("video").paused));
+  await clickButton(phone.locator(".player"), "Play");
+  await phone.waitForFunction(() => !document.querySelector("video").paused);
   await waitForAudio(phone, 100);
   await clickButton(phone, "Close the player");
 });

@@ -93,6 +93,6 @@ pub use vesna_store::{
     Disclosure, DisclosureKind, KnownPublisher, LocalFile as LibraryFile, Omission, OmissionPage,
     OmissionReason, OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem,
     PublicationStage, PublicationStatus, PublishOptions, PublisherKey, Share, ShareOptions,
-    ShareRemoval, StreamBlock, Visibility,
+    ShareRemoval, StreamBlock, StreamHeader, Visibility,
 };
 pub use vesna_store::{DamageEffect, DatabaseDamage};

@@ -93,9 +93,9 @@ pub use library::{
     ImportPlan, Library, LibraryBackup, LibraryEntry, LocalFile, Omission, OmissionPage,
     OmissionReason, OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem,
     PublicationStage, PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS,
-    Share, ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, Visibility, is_hidden,
-    is_recording, isolate_tag_parsers, provision_shares, serve_tag_requests,
-    state as library_state, write_scan_cache,
+    Share, ShareOptions, ShareRemoval, ShareRule, StreamHeader, Suspension, Totals, Visibility,
+    build_stream_header, is_hidden, is_recording, isolate_tag_parsers, provision_shares,
+    serve_tag_requests, state as library_state, write_scan_cache,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{

@@ -116,7 +116,10 @@ use self::stat_checker::StatChecker;
 pub use self::state::ShareRule;
 pub use self::status::{EntryState, Visibility};
 pub use self::suspension::Suspension;
-pub use self::tags::{Disclosure, DisclosureKind, isolate_tag_parsers, serve_tag_requests};
+pub use self::tags::{
+    Disclosure, DisclosureKind, StreamHeader, build_stream_header, isolate_tag_parsers,
+    serve_tag_requests,
+};
 use self::transaction::Journal;
 pub use self::transaction::{CommandEffect, CommandListener};
 pub use self::withdrawal::ShareRemoval;

@@ -127,9 +127,7 @@ impl DownloadDriver {
         let was_running = self.is_content_running(hash);
         let was_in_transit = is_in_transit(context, &waiting);
         let is_network_only = waiting.read.token.upgrade().is_none_or(|own| own.is_network_only);
-        let is_partial_only = is_network_only
-            && (self.find_playable_download(hash))
-                .is_none_or(|download| download.state != DownloadState::Completed);
+        let is_partial_only = is_network_only && !self.is_content_saved(hash);
         let send_block = self.jobs.create_callback(move |downloads, context, block| match block {
             // The name may be that of a shared copy.
             Some(block) if is_network_only => {
@@ -151,6 +149,26 @@ impl DownloadDriver {
         });
         let store = context.protocol.storage_mut();
         store.read_stream_block(hash, offset, max_len, is_partial_only, send_block);
+    }
+
+    /// Sends the block at `offset` if that has arrived. It neither waits nor affects the download.
+    pub(crate) fn read_arrived_block(
+        &self,
+        context: &mut Context,
+        StreamToken { hash, is_network_only }: StreamToken,
+        offset: u64,
+        max_len: u64,
+        responder: Responder<Option<StreamBlock>>,
+    ) {
+        let is_partial_only = is_network_only && !self.is_content_saved(hash);
+        let send_block = move |block| responder.send(Ok(block));
+        let store = context.protocol.storage_mut();
+        store.read_stream_block(hash, offset, max_len, is_partial_only, send_block);
+    }
+
+    fn is_content_saved(&self, hash: ContentHash) -> bool {
+        let download = self.find_playable_download(hash);
+        download.is_some_and(|download| download.state == DownloadState::Completed)
     }
 
     fn answer_read(&self, waiting: WaitingRead, mut block: StreamBlock) {

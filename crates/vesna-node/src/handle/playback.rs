@@ -1,13 +1,16 @@
 //! The commands of a player: streams, and the positions that downloads remember.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use vesna_proto::ContentHash;
+use vesna_store::build_stream_header;
 
 use crate::command::Command;
 use crate::downloads::{StreamRead, StreamToken};
 use crate::{
-    Download, DownloadState, Error, Handle, NewRequest, Playback, Reply, StreamBlock, Timeline,
+    Download, DownloadState, Error, Handle, NewRequest, Playback, Reply, StreamBlock, StreamHeader,
+    Timeline,
 };
 
 /// Reads a file that is held or being downloaded. It starts no download.
@@ -69,6 +72,37 @@ impl Handle {
                 return Ok(None);
             }
             Ok(handle.get_library().wait()?.read_timeline(&hash))
+        })
+    }
+
+    /// Returns the header with which a browser can seek in the recording `hash`, if it needs one.
+    /// That of an unfinished download is exact only for what has arrived without a gap.
+    pub fn read_stream_header(&self, hash: ContentHash) -> Reply<Option<StreamHeader>> {
+        self.run_procedure(move |handle| {
+            let Some(StreamBlock { size, .. }) = handle.read_arrived_block(hash, 0, 0).wait()?
+            else {
+                return Ok(None);
+            };
+            let reader = |range: Range<u64>, max_len: usize| {
+                let len = range.end.saturating_sub(range.start).min(max_len as u64);
+                Some(handle.read_arrived_block(hash, range.start, len).wait().ok()??.bytes)
+            };
+            let read_duration = || Some(handle.read_timeline(hash).wait().ok()??.duration_s);
+            Ok(build_stream_header(size, reader, read_duration))
+        })
+    }
+
+    fn read_arrived_block(
+        &self,
+        hash: ContentHash,
+        offset: u64,
+        max_len: u64,
+    ) -> Reply<Option<StreamBlock>> {
+        let token = StreamToken { hash, is_network_only: self.is_network_only };
+        self.request(|responder| {
+            Command::Downloads(Box::new(move |downloads, context| {
+                downloads.read_arrived_block(context, token, offset, max_len, responder);
+            }))
         })
     }
 

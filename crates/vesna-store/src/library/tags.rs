@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use vesna_downloads::Timeline;
 use vesna_proto::Tags;
 
+pub use self::containers::{StreamHeader, build_stream_header};
 pub use self::disclosure_kind::DisclosureKind;
 pub use self::disclosures::Disclosure;
 pub(super) use self::reader::TagReader;

@@ -82,6 +82,8 @@ struct PageAccess {
     is_locked: bool,
     /// Whether no page has been opened since the lock, nor the passphrase given.
     are_devices_locked: bool,
+    /// The number of locks since the process has started.
+    lock_count: u64,
     /// Its receivers end the responses that are still being sent when it is dropped.
     revocation: watch::Sender<()>,
 }
@@ -106,6 +108,7 @@ impl PageAccess {
     fn generate(is_locked: bool) -> Self {
         Self {
             is_locked,
+            lock_count: 0,
             are_devices_locked: false,
             token: generate_secret(),
             content_token: generate_secret(),
@@ -171,8 +174,11 @@ impl Guard {
     /// Invalidates the tokens of every tab and every unused login code. With `is_locked`, later tabs
     /// and the owner wait for [`Self::unlock_pages`].
     pub(super) fn revoke_page_access(&self, is_locked: bool) {
-        *self.lock_page_access() =
-            PageAccess { are_devices_locked: true, ..PageAccess::generate(is_locked) };
+        let mut access = self.lock_page_access();
+        let lock_count = access.lock_count + 1;
+        *access =
+            PageAccess { are_devices_locked: true, lock_count, ..PageAccess::generate(is_locked) };
+        drop(access);
         if is_locked {
             self.owner_revocation.send_replace(());
         }
@@ -184,6 +190,10 @@ impl Guard {
 
     pub(super) fn are_devices_locked(&self) -> bool {
         self.lock_page_access().are_devices_locked
+    }
+
+    pub(super) fn get_lock_count(&self) -> u64 {
+        self.lock_page_access().lock_count
     }
 
     pub(super) fn unlock_pages(&self) {

@@ -49,7 +49,7 @@ pub(super) fn run_listen(
         None => parse_link(&read_input(MAX_INPUT_LEN)?)?,
     };
     let item = DownloadItem { hash: hash.to_string(), name, ..DownloadItem::default() };
-    let PlaybackStart { download } = client.post("playback", &item)?;
+    let PlaybackStart { download, .. } = client.post("playback", &item)?;
     let path = format!("content/stream/{hash}");
     if arguments.url {
         let url = client.create_content_url(&path)?;

@@ -75,3 +75,23 @@ fn file_that_has_the_content_completes_its_request_and_plays() {
     }
     assert_eq!(fs::read_dir(node.resolve_path("data/downloads")).unwrap().count(), 2);
 }
+
+#[test]
+fn stream_has_the_requested_header_before_the_requested_part_of_the_file() {
+    let (content, [holder]) = (generate_content(600_000), start_line());
+    let hash = holder.share_file("talk.mp3", &content);
+    let client = connect_client(&holder);
+    let expected = [&[1, 2, 3], &content[10..500_000]].concat();
+    for offset in [0, 2, 3, 300_000] {
+        let route = format!("content/stream/{hash}?header=010203&start=10&end=500000");
+        let mut played = Vec::new();
+        client.open_bytes(&route, offset).unwrap().0.read_to_end(&mut played).unwrap();
+        assert!(played == expected[offset as usize..], "from {offset}");
+    }
+    for query in ["start=600001", "end=600001", "start=2&end=1", "header=0", "start=-1"] {
+        assert!(
+            client.open_bytes(&format!("content/stream/{hash}?{query}"), 0).is_err(),
+            "{query}"
+        );
+    }
+}

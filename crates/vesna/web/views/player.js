@@ -34,10 +34,12 @@ import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./
  * @property {Prepare} [prepare]
  * @property {number} [downloadId] Absent for a file that is only in the library.
  * @property {number} [positionSeconds] Absent until the browser has opened the file.
- * @property {number} [startSeconds] The position at which this attempt has begun.
+ * @property {string} [streamUrl] With the newest header, which the browser gets at its next seek.
  * @property {boolean} [isPlayed]
  * @property {boolean} [isPaused] Whether the user has paused it while it had no stream.
  * @property {boolean} [hasFailed]
+ * @property {boolean} [isResumedByItself] Whether the next attempt begins without the user.
+ * @property {number} [lockCount] How often the node had been locked when this attempt began.
  * @property {string} [savedPlayback] As JSON.
  * @property {number} [storedSeconds] The node's position, when this player last read or wrote it.
  * @property {boolean} [isReadingPosition] Whether it must not save, since it may be out of date.
@@ -98,23 +100,27 @@ export const playerElement = createElement(
 let track;
 /** Each track has its own. */
 let clock = new MediaClock(media);
+let lastMediaSeconds = 0;
 let savedAt = 0;
 let stallTimer = 0;
 
 media.ontimeupdate = media.onseeking = () => {
+  clock.handleTimeChange();
   renderPosition();
   // Firefox has no `waiting` event if the data ends during playback.
-  if (!media.paused && !media.seeking && clock.getPosition() !== track?.positionSeconds) {
+  if (!media.paused && !media.seeking && media.currentTime !== lastMediaSeconds) {
     clearStall();
     scheduleStallNotice();
   }
-  if (track && media.readyState > 0 && !media.error) track.positionSeconds = clock.getPosition();
+  lastMediaSeconds = media.currentTime;
+  if (track && media.readyState > 0 && !media.error)
+    track.positionSeconds = clock.getResumePosition();
   if (performance.now() - savedAt >= SAVE_INTERVAL_MS) void savePosition();
 };
 media.ondurationchange = renderPosition;
 media.onloadedmetadata = () => {
   media.hidden = media.videoWidth === 0;
-  if (clock.handleMetadata()) clock.seekTo(track?.startSeconds ?? 0);
+  clock.handleMetadata();
 };
 media.onplay = () => {
   renderToggle(false);
@@ -129,10 +135,11 @@ media.onwaiting = scheduleStallNotice;
 media.onplaying = media.oncanplay = clearStall;
 media.onended = () => {
   if (clock.isCutShort()) setText(alert, translate("player.chained"));
+  else if (clock.hasMissedSeek()) setText(alert, translate("player.missedSeek"));
   else void playNextEpisode();
 };
 media.onerror = explainFailure;
-position.oninput = () => clock.seekTo(position.valueAsNumber);
+position.oninput = () => seekTo(position.valueAsNumber);
 position.onchange = () => void savePosition();
 addEventListener("pagehide", () => void savePosition());
 
@@ -223,24 +230,31 @@ async function loadTrack(file, prepare, failed) {
     await Promise.all([prepare?.(controller.signal), waitForSaves()]);
     if (own !== track) return;
     const { hash, name, directory, size } = file;
-    /** @type {{ download: Download | null }} */
-    const { download } = await sendRequest("POST", "/api/playback", {
+    /** @type {{ download: Download | null, lock_count: number }} */
+    const { download, lock_count } = await sendRequest("POST", "/api/playback", {
       hash,
       name,
       directory,
       size,
     });
     downloads.refresh();
-    await readTimeline(own);
+    const [timeline, streamUrl] = await Promise.all([readTimeline(hash), readStreamUrl(hash)]);
     if (own !== track) return;
+    clock.timeline = timeline;
+    own.lockCount = lock_count;
+    // A phone cannot tell a lock from an outage until the node answers. After a lock it waits for Play.
+    if (failed?.isResumedByItself && failed.lockCount !== lock_count) {
+      own.isPaused = true;
+      clearStall();
+      renderToggle(true);
+    }
     own.downloadId = download?.id;
     own.isPlayed = download?.playback?.is_played;
     own.storedSeconds = download?.playback?.position_s ?? 0;
     const isNewest = (failed?.storedSeconds ?? own.storedSeconds) === own.storedSeconds;
-    media.src = getStreamUrl(hash);
+    media.src = own.streamUrl = streamUrl;
     const startSeconds = (isNewest ? failed?.positionSeconds : undefined) ?? own.storedSeconds;
-    own.startSeconds = clock.convertStored(startSeconds);
-    clock.seekTo(own.startSeconds);
+    clock.seekTo(clock.convertStored(startSeconds));
   } catch (error) {
     if (own === track) showFailure(own, ...describeError(error));
     return;
@@ -248,23 +262,55 @@ async function loadTrack(file, prepare, failed) {
   media.playbackRate = Number(rate.value);
   if (!own.isPaused) togglePlayback();
   const accessTimer = setInterval(() => {
-    if (media.readyState > 0) void checkAccess(own).then(() => readTimeline(own));
+    if (media.readyState > 0) void checkAccess(own).then(() => adoptCompleteFile(own));
   }, ACCESS_CHECK_INTERVAL_MS);
   controller.signal.addEventListener("abort", () => clearInterval(accessTimer));
   if (await findNextEpisode()) next.hidden = false;
 }
 
 /**
- * Gives the clock the timeline of `own` once its file is complete. The next call repeats a failure.
+ * Resolves to `null` until the file is complete, and after a failure.
+ * @param {string} hash
+ * @returns {Promise<import("./media-clock.js").Timeline | null>}
+ */
+function readTimeline(hash) {
+  return sendRequest("GET", `/api/playback/${hash}/timeline`).catch(() => null);
+}
+
+/**
+ * Resolves to the URL of the stream, with the node's header if the browser needs that to seek.
+ * @param {string} hash
+ */
+async function readStreamUrl(hash) {
+  const header = await sendRequest("GET", `/api/playback/${hash}/header`).catch(() => null);
+  return getStreamUrl(hash) + (header ? `&${new URLSearchParams(header)}` : "");
+}
+
+/**
+ * Takes the timeline and the header of `own` once its file is complete.
  * @param {Track} own
  */
-async function readTimeline(own) {
+async function adoptCompleteFile(own) {
   if (own !== track || clock.timeline) return;
-  const path = `/api/playback/${own.file.hash}/timeline`;
-  const timeline = await sendRequest("GET", path).catch(() => null);
-  if (own !== track) return;
-  clock.timeline ??= timeline;
+  const timeline = await readTimeline(own.file.hash);
+  if (own !== track || !timeline) return;
+  const streamUrl = await readStreamUrl(own.file.hash);
+  if (own !== track || clock.timeline) return;
+  own.streamUrl = streamUrl;
+  clock.adoptTimeline(timeline);
   renderPosition();
+}
+
+/** @param {number} seconds */
+function seekTo(seconds) {
+  if (!track?.hasFailed) setChildren(alert);
+  if (track?.streamUrl && media.src && media.getAttribute("src") !== track.streamUrl) {
+    const wasPlaying = !media.paused;
+    media.src = track.streamUrl;
+    media.playbackRate = Number(rate.value);
+    if (wasPlaying) togglePlayback();
+  }
+  clock.seekTo(seconds);
 }
 
 function unloadTrack() {
@@ -313,7 +359,8 @@ async function resumeAfterOutage(own) {
     const status = own === track ? await fetchHeadStatus(getStreamUrl(own.file.hash)) : null;
     if (status === null) continue;
     const isDue = own === track && !own.isPaused && Date.now() < deadline;
-    if (status === 200 && isDue) void loadTrack(own.file, own.prepare, own);
+    if (status === 200 && isDue)
+      void loadTrack(own.file, own.prepare, { ...own, isResumedByItself: true });
     return;
   }
 }
@@ -330,7 +377,7 @@ async function savePosition() {
   const own = track;
   savedAt = performance.now();
   if (own?.downloadId === undefined || own.isReadingPosition || media.readyState === 0) return;
-  const positionSeconds = media.error ? own.positionSeconds : clock.getPosition();
+  const positionSeconds = media.error ? own.positionSeconds : clock.getResumePosition();
   const playback = createPlayback(positionSeconds ?? 0, clock, own.isPlayed ?? false);
   if (JSON.stringify(playback) === own.savedPlayback) return;
   own.savedPlayback = JSON.stringify(playback);
@@ -353,7 +400,7 @@ async function adoptStoredPosition() {
   if (own !== track) return;
   if (download) {
     const { position_s = 0, is_played = false } = download.playback ?? {};
-    if (position_s > 0 && position_s !== own.storedSeconds) clock.seekTo(position_s);
+    if (position_s > 0 && position_s !== own.storedSeconds) seekTo(position_s);
     own.isPlayed = is_played;
   }
   if (media.paused) void savePosition().then(refreshPlaybacks);
@@ -420,7 +467,7 @@ async function resumeAfterStall(own) {
     const download = own === track ? await queryDownload() : null;
     if (own.isPaused || Date.now() > deadline) return;
     if (download?.state !== "running" && download?.state !== "completed") return;
-    if (!download.stall) return loadTrack(own.file, undefined, own);
+    if (!download.stall) return loadTrack(own.file, undefined, { ...own, isResumedByItself: true });
   }
 }
 
@@ -485,11 +532,11 @@ function renderToggle(isPaused) {
 }
 
 function skipBackward() {
-  clock.seekTo(clock.getPosition() - SKIP_SECONDS);
+  seekTo(clock.getPosition() - SKIP_SECONDS);
 }
 
 function skipForward() {
-  clock.seekTo(clock.getPosition() + SKIP_SECONDS);
+  seekTo(clock.getPosition() + SKIP_SECONDS);
 }
 
 function renderPosition() {

@@ -8,6 +8,7 @@ mod id3;
 mod mpeg;
 mod objects;
 mod offsets;
+mod stream_header;
 mod streams;
 mod truncation;
 mod vorbis;
@@ -24,6 +25,7 @@ pub(super) use self::id3::{
 };
 pub(super) use self::objects::list_embedded_objects;
 use self::offsets::{find_ape_start, read_array};
+pub use self::stream_header::{StreamHeader, build_stream_header};
 pub(super) use self::streams::list_extra_streams;
 pub(super) use self::vorbis::read_vorbis_comments;
 use super::{DisclosureKind, Field, OTHER_TEXT, RawTags, TagSet, UNCHECKED};

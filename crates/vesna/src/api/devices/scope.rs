@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, Path, Request};
+use axum::extract::{DefaultBodyLimit, Path, Query, Request};
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -77,6 +77,7 @@ pub(super) fn build_router(app: &Arc<AppState>) -> AppRouter {
         .route("/api/playback", get(list_begun_downloads).post(start_playback))
         .route("/api/playback/{hash}", put(playback::set_playback))
         .route("/api/playback/{hash}/timeline", get(playback::get_timeline))
+        .route("/api/playback/{hash}/header", get(playback::get_stream_header))
         .route("/api/content/{hash}", get(get_content))
         .route("/api/content/stream/{hash}", get(playback::get_stream))
         .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
@@ -195,7 +196,8 @@ async fn request_items(app: App, mut items: Vec<DownloadItem>) -> Result<Vec<Dow
 
 async fn start_playback(app: App, Input(item): Input<DownloadItem>) -> JsonResult<Value> {
     let Json(start) = playback::start_playback(app, Input(item)).await?;
-    Ok(Json(json!({ "download": select_fields(start.download, DOWNLOAD_FIELDS) })))
+    let download = select_fields(start.download, DOWNLOAD_FIELDS);
+    Ok(Json(json!({ "download": download, "lock_count": start.lock_count })))
 }
 
 /// A stream has the media type of the download, where the owner's route has that of any copy.
@@ -209,7 +211,7 @@ async fn get_content(
     if download.is_none_or(|download| download.state != DownloadState::Completed) {
         return Err(ApiError::new(StatusCode::NOT_FOUND, "no such download"));
     }
-    playback::get_stream(app, hash, method, headers).await
+    playback::get_stream(app, hash, Query::default(), method, headers).await
 }
 
 /// Keeps the mark of a verified publisher. The user's name for it may be a friend's, or the user's.

@@ -17,6 +17,8 @@ export const PLAYER = {
   "player.error": "The browser cannot play this file, or it has been moved.",
   "player.chained":
     "This recording has several parts, and the browser plays only the first. Open the file in another player.",
+  "player.missedSeek":
+    "The browser cannot go to that point in this file. Open the file in another player.",
   "player.waiting": "Waiting for the recording…",
   "player.stopped": "The download is paused or has failed. Press Play to resume it.",
   "player.stalled": "This part has not arrived. Playback goes on if it does within five minutes.",

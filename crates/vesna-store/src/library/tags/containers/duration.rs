@@ -8,7 +8,7 @@ use vesna_downloads::Timeline;
 use super::mpeg::read_mpeg_duration;
 use super::offsets::read_array;
 use super::truncation::{is_truncated, read_undeclared_flac_duration};
-use super::{Element, OggPage, iter_ogg_pages, take_integer};
+use super::{Element, OggPage, iter_ogg_pages, parse_big_endian, take_integer};
 
 /// The longest Ogg page, in bytes.
 const MAX_OGG_PAGE_LEN: u64 = 65_307;
@@ -61,6 +61,9 @@ fn read_ogg_start(file: &File, first_pages: &[OggPage<'_>]) -> Option<(i64, f64)
         (b"OpusHea", _) => 48_000,
         (b"\x01vorbis", fields) => {
             take_integer(&mut fields.get(5..)?, 4).filter(|&rate| rate > 0)?
+        }
+        ([0x7f, b'F', b'L', b'A', b'C', ..], fields) => {
+            Some(parse_big_endian(fields.get(20..23)?) >> 4).filter(|&rate| rate > 0)?
         }
         _ => return None,
     };

@@ -13,7 +13,7 @@ use super::offsets::{find_ape_start, read_array};
 use super::parse_big_endian;
 
 /// The bytes in which the first frame, or the next one after a gap, is searched for.
-const SEARCH_LEN: usize = 8 << 10;
+pub(super) const SEARCH_LEN: usize = 8 << 10;
 
 /// The number of positions at which a bit rate must be the same to count as constant.
 const SAMPLE_COUNT: u64 = 32;
@@ -33,17 +33,20 @@ const BIT_RATES: [[u16; 14]; 5] = [
     [8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160],
 ];
 
+/// Returns the start of a range, up to a maximum length, or `None` if its first byte is absent.
+pub(super) type BlockReader<'a> = &'a dyn Fn(Range<u64>, usize) -> Option<Vec<u8>>;
+
 #[derive(Clone, Copy)]
-struct Frame {
-    len: usize,
+pub(super) struct Frame {
+    pub(super) len: usize,
     /// `None` for AAC, whose frames state their lengths instead.
     bit_rate: Option<u32>,
-    duration_s: f64,
+    pub(super) duration_s: f64,
     /// Where a Xing header would start.
-    side_info_end: usize,
+    pub(super) side_info_end: usize,
 }
 
-fn parse_frame(bytes: &[u8]) -> Option<Frame> {
+pub(super) fn parse_frame(bytes: &[u8]) -> Option<Frame> {
     let &[0xff, second @ 0xe0..=0xff, third, fourth] = bytes.first_chunk()? else { return None };
     if second & 0xf6 == 0xf0 {
         return parse_aac_frame(bytes.first_chunk()?);
@@ -100,7 +103,7 @@ fn iter_frames(mut bytes: &[u8]) -> impl Iterator<Item = Frame> {
 }
 
 /// Returns the offset of the first run of frames in `bytes`.
-fn find_frames(bytes: &[u8]) -> Option<usize> {
+pub(super) fn find_frames(bytes: &[u8]) -> Option<usize> {
     (0..bytes.len()).find(|&offset| iter_frames(&bytes[offset..]).nth(MIN_RUN_LEN - 1).is_some())
 }
 
@@ -110,7 +113,7 @@ fn read_block(file: &File, range: Range<u64>, max_len: usize) -> Option<Vec<u8>>
 }
 
 /// Returns the length of the ID3v2 tag at the start of `bytes`.
-fn parse_tag_len(bytes: &[u8]) -> Option<u64> {
+pub(super) fn parse_tag_len(bytes: &[u8]) -> Option<u64> {
     parse_tag_header(bytes.get(..HEADER_LEN)?).map(|(.., len)| HEADER_LEN as u64 + len)
 }
 
@@ -131,14 +134,14 @@ pub(super) fn read_mpeg_duration(file: &File) -> Option<f64> {
     let gap_len = find_frames(&block)
         .filter(|&len| start > 0 || block[..len].iter().all(|&byte| byte == 0))?;
     let audio = start + gap_len as u64..end;
+    let reader = |range, max_len| read_block(file, range, max_len);
     read_declared_duration(&block[gap_len..], audio.end - audio.start)
-        .or_else(|| compute_constant_rate_duration(file, audio.clone()))
-        .or_else(|| sum_frame_durations(file, audio))
+        .or_else(|| compute_constant_rate_duration(&reader, audio.clone()))
+        .or_else(|| sum_frame_durations(&reader, audio))
 }
 
-/// Returns the duration in the Xing or VBRI header of the first of `frames`, if that header covers
-/// all `audio_len` bytes.
-fn read_declared_duration(frames: &[u8], audio_len: u64) -> Option<f64> {
+/// Returns the numbers of frames and of bytes in the Xing or VBRI header of the first of `frames`.
+pub(super) fn parse_declared_counts(frames: &[u8]) -> Option<(u64, u64)> {
     const VBRI_OFFSET: usize = 36;
     let first = parse_frame(frames)?;
     let (frame_count, len) = match (frames.get(first.side_info_end..)?, frames.get(VBRI_OFFSET..)?)
@@ -150,19 +153,24 @@ fn read_declared_duration(frames: &[u8], audio_len: u64) -> Option<f64> {
         (_, [b'V', b'B', b'R', b'I', rest @ ..]) => (rest.get(10..14)?, rest.get(6..10)?),
         _ => return None,
     };
-    let is_whole = parse_big_endian(len).abs_diff(audio_len) <= audio_len / 1000 + first.len as u64;
-    is_whole.then(|| parse_big_endian(frame_count) as f64 * first.duration_s)
+    Some((parse_big_endian(frame_count), parse_big_endian(len)))
 }
 
-fn compute_constant_rate_duration(file: &File, audio: Range<u64>) -> Option<f64> {
+/// Returns the duration in the header of the first of `frames`, if that covers all `audio_len` bytes.
+pub(super) fn read_declared_duration(frames: &[u8], audio_len: u64) -> Option<f64> {
+    let (first, (frame_count, len)) = (parse_frame(frames)?, parse_declared_counts(frames)?);
+    let is_whole = len.abs_diff(audio_len) <= audio_len / 1000 + first.len as u64;
+    is_whole.then_some(frame_count as f64 * first.duration_s)
+}
+
+pub(super) fn compute_constant_rate_duration(
+    reader: BlockReader<'_>,
+    audio: Range<u64>,
+) -> Option<f64> {
     let audio_len = audio.end - audio.start;
     let mut bit_rate = None;
     for index in 0..SAMPLE_COUNT {
-        let block = read_block(
-            file,
-            audio.start + audio_len * index / SAMPLE_COUNT..audio.end,
-            SEARCH_LEN,
-        )?;
+        let block = reader(audio.start + audio_len * index / SAMPLE_COUNT..audio.end, SEARCH_LEN)?;
         for frame in iter_frames(&block[find_frames(&block)?..]) {
             if *bit_rate.get_or_insert(frame.bit_rate?) != frame.bit_rate? {
                 return None;
@@ -172,11 +180,29 @@ fn compute_constant_rate_duration(file: &File, audio: Range<u64>) -> Option<f64>
     Some(8.0 * audio_len as f64 / f64::from(bit_rate?))
 }
 
-/// Reads all of `audio`, and skips the tags and other bytes between its frames.
-fn sum_frame_durations(file: &File, mut audio: Range<u64>) -> Option<f64> {
-    let mut duration_s = 0.0;
+fn sum_frame_durations(reader: BlockReader<'_>, audio: Range<u64>) -> Option<f64> {
+    let (mut duration_s, mut is_complete) = (0.0, true);
+    visit_segments(reader, audio, |_, frame| match frame {
+        Some(frame) => duration_s += frame.duration_s,
+        None => is_complete = false,
+    });
+    is_complete.then_some(duration_s)
+}
+
+/// Reads all of `audio`, and calls `visit` with the range of each frame, and with `None` for each
+/// range that `reader` lacks. It skips the tags and other bytes between the frames.
+pub(super) fn visit_segments(
+    reader: BlockReader<'_>,
+    mut audio: Range<u64>,
+    mut visit: impl FnMut(Range<u64>, Option<Frame>),
+) {
     while !audio.is_empty() {
-        let block = read_block(file, audio.clone(), BLOCK_LEN)?;
+        let Some(block) = reader(audio.clone(), BLOCK_LEN).filter(|block| !block.is_empty()) else {
+            let end = audio.end.min(audio.start + BLOCK_LEN as u64);
+            visit(audio.start..end, None);
+            audio.start = end;
+            continue;
+        };
         // A run that starts in the last bytes of a block is found in the next.
         let limit = if block.len() == BLOCK_LEN { BLOCK_LEN - SEARCH_LEN } else { block.len() };
         let (mut offset, mut is_in_run) = (0, false);
@@ -185,11 +211,13 @@ fn sum_frame_durations(file: &File, mut audio: Range<u64>) -> Option<f64> {
             let frame = parse_frame(rest)
                 .filter(|_| is_in_run || iter_frames(rest).nth(MIN_RUN_LEN - 1).is_some());
             is_in_run = frame.is_some();
-            duration_s += frame.map_or(0.0, |frame| frame.duration_s);
+            if let Some(frame) = frame {
+                let start = audio.start + offset as u64;
+                visit(start..start + frame.len as u64, Some(frame));
+            }
             offset +=
                 frame.map_or_else(|| parse_tag_len(rest).unwrap_or(1) as usize, |frame| frame.len);
         }
         audio.start += offset as u64;
     }
-    Some(duration_s)
 }
