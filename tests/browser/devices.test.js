@@ -245,7 +245,10 @@ test("the phone stays silent after a lock, until Play is pressed", async () => {
   await waitForAudio(phone, 100);
   await owner.sendRequest("POST", "lock");
   await phone.waitForFunction(() => document.querySelector("video").src === "");
-  await (await openPage(owner)).close();
+  // The lock has ended the session of the owner's page. Opening another ends the lock.
+  await ownerPage.close();
+  ownerPage = await openPage(owner);
+  await openView(ownerPage, "settings");
   await phone.waitForFunction(() => document.querySelector("video").readyState > 1);
   assert.ok(await phone.evaluate(() => document.querySelector("video").paused));
   await clickButton(phone.locator(".player"), "Play");
