@@ -23,3 +23,8 @@ beyond it, so a user can still exceed the bound. Six continued lists of 2,600 ad
 in it could not be caught. No file that causes one is known, so it has no test.
 
 **Test.** `many_open_searches_stay_within_the_memory_bound`, which was the known issue's test.
+
+## Shared directories
+
+By heaptrack, 7.7 of the 18 MB that six continued lists added were parsed paths, each with its own copy of the parsed directory. Consecutive hits now share that. The lists add 15.9 MB, against 20.9 before and a limit
+of 8, so the bug stays open. The results themselves take 3.0 MB, and the hit cache 3.2. The known issue's test again runs the six searches on real nodes, and reads the process's peak.

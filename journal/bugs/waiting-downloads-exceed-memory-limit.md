@@ -67,3 +67,19 @@ With the fields of playback, nine runs of the request for 12,000 took 24.7 to 26
 
 The bound of 30 MB still fails for 20,000, whose waiting transfers alone take 28. The rest is the reply and the rows of the commit, each a snapshot of the whole list.
 Reading those in pages would give up the snapshot, and with it one transaction for each command.
+
+## Pacing the work of a command
+
+A restart with 20,000 downloads exceeded the bound too, which no test had covered. By heaptrack, resuming them had 9.3 MB in the storage's queued jobs, and cancelling them 15.7 MB in the queue of actions.
+Now at most 256 recent recoveries are unanswered, and the others wait as hashes. A recovery that takes over a second no longer counts, so that files which are being hashed hold up no new download. A removal
+advances its transfers as the caller takes the actions. The command still applies at once, and is one transaction.
+
+| Peak of anonymous memory with 20,000, in MB; a debug build | Before | After |
+| --- | --- | --- |
+| A restart | 36 to 37 | 24 |
+| List, pause and resume | 45 to 47 | 37 to 39 |
+| Cancel after a restart | 50 | 36 |
+
+The limit is 30, so only the restart is fixed. The waiting downloads take 26, the reply 6 and the rows of the commit 3. [Another allocator](../allocator.md) does not close that gap either.
+
+**Tests.** `restart_with_twenty_thousand_downloads_stays_within_the_memory_bound`, and those in `tests/machine/pacing.rs`.

@@ -4,6 +4,7 @@ mod collection;
 mod imports;
 mod location;
 mod members;
+mod pacing;
 mod playback;
 mod prefetch;
 mod progress;
@@ -25,6 +26,7 @@ use vesna_proto::{ContentHash, StallReason, Time};
 
 pub use self::collection::{FoundDirectory, NewEdition};
 pub use self::location::Predecessor;
+use self::pacing::Pacing;
 pub use self::prefetch::NewPrefetch;
 pub use self::removal::DeletedFile;
 use self::renames::RunningRenames;
@@ -76,6 +78,7 @@ pub struct Downloads {
     /// The hash of each [`Action::Publish`] that is not answered, by the ID of its target.
     publishing_hashes: BTreeMap<u64, ContentHash>,
     actions: VecDeque<Action>,
+    pacing: Pacing,
     /// The requests whose rows have changed.
     unstored_ids: BTreeSet<u64>,
     unstored_listing_ids: BTreeSet<u64>,
@@ -99,6 +102,7 @@ pub struct Downloads {
 impl Downloads {
     /// Returns the next action to execute.
     pub fn poll_action(&mut self) -> Option<Action> {
+        self.advance_deferred_transfers();
         if self.actions.is_empty() {
             self.actions.shrink_to(RETAINED_ACTION_CAPACITY);
             self.erase_orphaned_playbacks();

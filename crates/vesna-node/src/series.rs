@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::Download;
@@ -45,9 +46,9 @@ pub struct NextEpisode {
 /// The parsed path of a file.
 #[derive(Clone)]
 pub(crate) struct EpisodePath {
-    directory: String,
-    directory_titles: Vec<Title>,
-    name: String,
+    directory: Arc<str>,
+    directory_titles: Arc<[Title]>,
+    name: Box<str>,
     title: Title,
 }
 
@@ -84,12 +85,19 @@ enum MergeRule {
 
 impl EpisodePath {
     pub(crate) fn parse(directory: &str, name: &str) -> Self {
-        Self {
-            directory: directory.to_owned(),
-            directory_titles: directory.split('/').map(Title::parse).collect(),
-            name: name.to_owned(),
-            title: Title::parse(strip_extension(name)),
-        }
+        Self::parse_after(None, directory, name)
+    }
+
+    /// Like [`Self::parse`], but shares the memory of the directory with `previous` if that has it too.
+    pub(crate) fn parse_after(previous: Option<&Self>, directory: &str, name: &str) -> Self {
+        let (directory, directory_titles) = match previous {
+            Some(other) if *other.directory == *directory => {
+                (other.directory.clone(), other.directory_titles.clone())
+            }
+            _ => (directory.into(), directory.split('/').map(Title::parse).collect()),
+        };
+        let title = Title::parse(strip_extension(name));
+        Self { directory, directory_titles, name: name.into(), title }
     }
 
     /// Compares the paths as text, with numbers in the order of their values.
@@ -115,7 +123,7 @@ impl EpisodePath {
     }
 
     pub(crate) fn ends_with_name(&self, other: &Self) -> bool {
-        self.name.ends_with(&other.name)
+        self.name.ends_with(&*other.name)
     }
 
     pub(crate) fn get_numbers(&self) -> &[Ordinal] {
@@ -166,7 +174,7 @@ pub fn find_next_episode(current: &Download, downloads: &[Download]) -> Option<N
         let later_siblings = paths.iter().enumerate().filter(|&(index, path)| {
             is_other_episode(index)
                 && !path.directory.is_empty()
-                && path.directory == current.directory
+                && *path.directory == *current.directory
                 && path.compare(&paths[0]).is_gt()
         });
         Some((later_siblings.min_by(|left, right| left.1.compare(right.1))?.0, None))

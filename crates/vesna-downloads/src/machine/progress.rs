@@ -27,6 +27,7 @@ impl Downloads {
         get_status: impl Fn(&ContentHash) -> Option<DownloadStatus>,
     ) {
         if self.report_time.take_if(|time| *time <= now).is_some() {
+            self.expire_recent_recoveries();
             let idle_interval = self.scale_check_interval(REPORT_INTERVAL);
             let due = self.transfers.iter().filter(|(_, transfer)| match &transfer.stage {
                 Stage::Receiving { meter, .. } => meter.is_due(now, idle_interval),

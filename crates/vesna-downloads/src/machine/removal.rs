@@ -273,7 +273,7 @@ impl Downloads {
         };
         let hashes: Vec<ContentHash> =
             ids.iter().filter_map(|&id| self.entries.update(id, mark_entry)).collect();
-        hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
+        self.advance_transfers(now, hashes);
     }
 
     /// Issues the pending removals for `hash`, on which the storage is not working.

@@ -79,6 +79,7 @@ impl Downloads {
                 self.issue_removals(hash);
             }
         }
+        self.count_answered_recovery();
     }
 
     /// Handles the protocol's first verified chunk, which proves `file.size`.
@@ -206,10 +207,7 @@ impl Downloads {
 
     pub(super) fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
         match self.find_active_entry(hash) {
-            Some(entry) => {
-                self.actions.push_back(Action::Recover(self.build_target(entry)));
-                self.set_stage(now, hash, Stage::Recovering);
-            }
+            Some(_) => self.queue_recovery(now, hash),
             None => self.end_transfer(hash),
         }
     }
@@ -261,7 +259,7 @@ impl Downloads {
         }
     }
 
-    fn end_transfer(&mut self, hash: ContentHash) {
+    pub(super) fn end_transfer(&mut self, hash: ContentHash) {
         self.stop_receiving(hash);
         self.transfers.remove(&hash);
         let may_need_content =
@@ -272,7 +270,7 @@ impl Downloads {
         self.issue_removals(hash);
     }
 
-    fn set_stage(&mut self, now: Time, hash: ContentHash, stage: Stage) {
+    pub(super) fn set_stage(&mut self, now: Time, hash: ContentHash, stage: Stage) {
         if let Stage::AwaitingSpace { size, .. } = stage {
             let activity = Activity { stall: Some(StallReason::DiskFull), ..Activity::default() };
             for id in self.entries.list_ids(hash, DownloadEntry::is_active) {
@@ -332,7 +330,7 @@ impl Downloads {
             .find(|entry| entry.is_active() && full_ids.is_none_or(|ids| !ids.contains(&entry.id)))
     }
 
-    fn find_active_entry(&self, hash: ContentHash) -> Option<&DownloadEntry> {
+    pub(super) fn find_active_entry(&self, hash: ContentHash) -> Option<&DownloadEntry> {
         self.entries.iter_by_hash(hash).find(|entry| entry.is_active())
     }
 }

@@ -7,6 +7,7 @@ mod harness;
 mod imports;
 mod links;
 mod model;
+mod pacing;
 mod playback;
 mod prefetch;
 mod removal;

@@ -83,6 +83,8 @@ pub(super) struct Results {
     is_exhausted: bool,
     /// Whether [`Self::update_order`] has been called.
     is_ordered: bool,
+    /// The path of the last hit. The files of one directory arrive together.
+    last_path: Option<EpisodePath>,
 }
 
 impl Results {
@@ -100,6 +102,7 @@ impl Results {
             has_omissions: false,
             is_exhausted: false,
             is_ordered: false,
+            last_path: None,
         }
     }
 
@@ -149,6 +152,10 @@ impl Results {
         }
         // Parsing thousands of paths at the next ordering would stall the loop.
         if let Some(listed) = self.results.get(&hash).filter(|_| self.is_ordered) {
+            let FileInfo { directory, name, .. } = &*listed.result.file;
+            let parse_path = || EpisodePath::parse_after(self.last_path.as_ref(), directory, name);
+            self.last_path =
+                Some(EpisodePath::clone(listed.path.0.get_or_init(|| parse_path().into())));
             listed.iter_paths().for_each(drop);
         }
     }

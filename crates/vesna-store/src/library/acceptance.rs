@@ -4,7 +4,7 @@
 //! lock, and accepts them in one transaction. If it is interrupted, they are pending. A large
 //! transaction is rolled back for a withdrawal, and repeated after it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -152,7 +152,8 @@ impl Library {
         for path in named_root.into_iter().chain(&request.options.include) {
             transaction.set_file_id_withdrawn(path, false);
         }
-        let mut read_states = transaction.withdraw_paths(&request.options.exclude).read_states;
+        let mut read_states =
+            BTreeSet::from_iter(transaction.withdraw_paths(&request.options.exclude).read_states);
         if transaction.rules != *old_rules {
             transaction.apply_share_options(&root, &old_rules);
             transaction.changed_roots.push(root.clone());

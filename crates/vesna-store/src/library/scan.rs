@@ -232,7 +232,10 @@ impl Scan<'_> {
         is_download: bool,
     ) {
         let no_facts = PathFacts::default();
-        let facts = table.find_by_path(path).map_or(&no_facts, |slot| &slot.facts);
+        let slot = table.find_by_path(path);
+        let facts = slot.map_or(&no_facts, |slot| &slot.facts);
+        // A job shares the slot's copy of the path.
+        let path = &slot.map_or(path, |slot| &slot.path).clone();
         let is_current = facts.scanned.as_ref().is_some_and(|file| {
             file.stat.state() == stat.state()
                 && match &facts.entry {

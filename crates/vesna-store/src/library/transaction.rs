@@ -203,7 +203,9 @@ impl Transaction<'_> {
     pub(super) fn commit_with(mut self, apply_other_changes: impl FnOnce()) -> Result<(), Error> {
         self.exclude_corrected_contents();
         self.prune_moves();
-        self.store_changes(&self.encode_other_changes())?;
+        let other_changes = self.encode_other_changes();
+        self.store_changes(&other_changes)?;
+        drop(other_changes);
         self.apply_changes(apply_other_changes);
         Ok(())
     }
@@ -284,8 +286,8 @@ impl Transaction<'_> {
     }
 
     /// Returns the rows of the rules and of the listeners. It is empty only if no row changes.
-    fn encode_other_changes(&self) -> Changeset {
-        let mut changes = self.other_changes.clone();
+    fn encode_other_changes(&mut self) -> Changeset {
+        let mut changes = std::mem::take(&mut self.other_changes);
         self.rules.write_difference(&self.library.get_rules(), &mut changes);
         if !changes.is_empty() || self.count_file_changes() > 0 {
             changes.put(KEY, &(), &self.rules.key);

@@ -3,7 +3,7 @@
 mod changes;
 mod unread;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use walkdir::{DirEntry, WalkDir};
 
 pub(super) use self::unread::UnreadWithdrawals;
 use super::file_stat::{FileStat, StatKey};
+use super::log::MAX_BATCH_LEN;
 use super::paths::decode_path;
 use super::state::{AcceptedFile, KnownPath};
 use super::status::{EntryState, Observation};
@@ -76,11 +77,10 @@ fn list_legacy_spellings(displayed: &Path) -> Vec<PathBuf> {
 #[derive(Default)]
 pub(super) struct WithdrawnFiles {
     offered_count: u64,
-    hashes: BTreeSet<ContentHash>,
-    /// Those of `hashes` whose files are unchanged, each with one such path.
-    unchanged_paths: BTreeMap<ContentHash, Arc<OsStr>>,
+    /// Sorted, and without repetitions.
+    hashes: Vec<ContentHash>,
     /// The states of the files whose hashes were known.
-    pub(super) read_states: BTreeSet<StatKey>,
+    pub(super) read_states: Vec<StatKey>,
 }
 
 /// What was known about a path before [`Library::suspend_files`].
@@ -95,8 +95,10 @@ struct SuspendedFile {
 impl Library {
     /// Takes the files at and below `root` offline, since preparing the withdrawal of a million
     /// takes a minute. If its transaction fails, the next scan offers them by name again.
-    fn suspend_files(&self, root: &Path) -> Vec<SuspendedFile> {
-        let files = self.iter_slots(Some(root), |slot| {
+    ///
+    /// The result is in batches, so that the caller frees it as its own lists grow.
+    fn suspend_files(&self, root: &Path) -> Vec<Vec<SuspendedFile>> {
+        let mut files = self.iter_slots(Some(root), |slot| {
             let scanned = slot.facts.scanned.as_ref();
             let is_clean = scanned
                 .zip(slot.facts.entry)
@@ -109,8 +111,10 @@ impl Library {
                 may_be_flagged: !is_clean,
             })
         });
-        let files: Vec<SuspendedFile> = files.collect();
-        self.update_table(&files, |table, file| {
+        let batches = Vec::from_iter(std::iter::from_fn(|| {
+            Some(Vec::from_iter(files.by_ref().take(MAX_BATCH_LEN))).filter(|it| !it.is_empty())
+        }));
+        self.update_table(batches.iter().flatten(), |table, file| {
             table.update_slot(&file.path, |facts| match &mut facts.held {
                 Some(held) => held.offered_until_unix_s = None,
                 None if file.was_offered => facts.observation = Observation::Outdated,
@@ -118,7 +122,7 @@ impl Library {
             });
         });
         self.announce_changes();
-        files
+        batches
     }
 
     /// Stops offering everything at and below `path` at once, even if the disk is full. The files
@@ -177,14 +181,14 @@ impl Library {
                 None,
                 Some(transaction.rules.key.hash_content(hash)),
             );
-            files.hashes.insert(*hash);
+            files.hashes.push(*hash);
         }
         let is_saved = transaction.commit_withdrawal();
         self.request_purge();
         self.maintain_collections();
         Ok(ShareRemoval {
             file_count: files.offered_count,
-            hashes: files.hashes,
+            hashes: files.hashes.into_iter().collect(),
             is_saved,
             ..ShareRemoval::default()
         })
@@ -235,7 +239,7 @@ impl Library {
         let is_shared =
             |target: &&PathBuf| transaction.rules.iter_enclosing_shares(target).next().is_some();
         let shared_targets = Vec::from_iter(targets.iter().filter(is_shared));
-        let mut files = transaction.withdraw_paths(&targets);
+        let files = transaction.withdraw_paths(&targets);
         let mut old_copy_count = self.list_offered_copies(&files.hashes, &targets).len();
         let mut is_saved = transaction.commit_withdrawal();
         self.close_files();
@@ -246,31 +250,34 @@ impl Library {
         let deadline = Instant::now() + timeout;
         let rules = self.get_rules();
         let mut unread_files = Vec::new();
+        let mut read_states = BTreeSet::from_iter(files.read_states);
         for target in shared_targets {
             self.list_withdrawn_path(target);
             if rules.is_withdrawn(target) {
-                let paths = self.list_unread_files(target, &mut files.read_states);
+                let paths = self.list_unread_files(target, &mut read_states);
                 unread_files.extend(paths.map(|path| (target.clone(), path)));
             }
         }
+        drop(read_states);
         let is_cancelled = || self.schedule.is_stopping() || deadline <= Instant::now();
         let (result, remaining_files) = self.exclude_unread_files(unread_files, is_cancelled);
         is_saved &= self.defer_unread_files(remaining_files);
         old_copy_count += result.withdrawn_copy_count as usize;
         is_saved &= result.is_saved;
-        files.hashes.extend(result.hashes);
+        let mut hashes = BTreeSet::from_iter(files.hashes);
+        hashes.extend(result.hashes);
         is_saved &= self.withdraw_former_paths(&targets);
         self.request_purge();
         self.maintain_collections();
 
-        let mut copies = self.list_offered_copies(&files.hashes, &targets);
+        let mut copies = self.list_offered_copies(&hashes, &targets);
         copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         ShareRemoval {
             file_count: files.offered_count,
             copy_count: copies.len() as u64,
             withdrawn_copy_count: old_copy_count.saturating_sub(copies.len()) as u64,
             copies,
-            hashes: files.hashes,
+            hashes,
             mirror_hashes: Vec::new(),
             unread_count: result.unread_count,
             is_saved,
@@ -301,9 +308,9 @@ impl Library {
     }
 
     /// Returns the offered files that have one of `hashes`, other than those at and below `roots`.
-    fn list_offered_copies(
+    fn list_offered_copies<'a>(
         &self,
-        hashes: &BTreeSet<ContentHash>,
+        hashes: impl IntoIterator<Item = &'a ContentHash>,
         roots: &[PathBuf],
     ) -> Vec<LocalFile> {
         let mut copies = Vec::new();

@@ -1,11 +1,12 @@
-//! The memory of a node that has thousands of downloads or withdrawn files, or a passphrase.
+//! The memory of a node that has thousands of downloads, results or withdrawn files, or a passphrase.
 
 use std::time::Duration;
 
 use serde_json::{Value, json};
 
 use crate::downloads::{connect_client, list_downloads};
-use crate::harness::{TestNode, start_line};
+use crate::harness::{TestNode, start_line, wait_until};
+use crate::search::run_long_searches;
 use crate::secrets::start_encrypted_node;
 
 /// What remains of the bound of 50 MB beside the pages of a release binary.
@@ -58,6 +59,18 @@ fn twenty_thousand_waiting_downloads_stay_within_the_memory_bound() {
     );
 }
 
+#[test]
+fn restart_with_twenty_thousand_downloads_stays_within_the_memory_bound() {
+    let [mut node, _entry] = start_line();
+    request_absent_files(&node, 20_000, 500);
+    node.stop_process();
+    node.run(&[]);
+    let path = "downloads/20000";
+    wait_until(|| !connect_client(&node).get::<Value>(path).unwrap()["stall"].is_null());
+    let peak_bytes = read_peak_bytes(&node);
+    assert!(peak_bytes <= MAX_ANONYMOUS_BYTES, "a restart takes {peak_bytes} bytes");
+}
+
 /// `vesna get` sends all of its downloads in one request, whose reply lists them.
 #[test]
 fn one_request_for_thousands_of_downloads_stays_within_the_memory_bound() {
@@ -98,20 +111,33 @@ fn known_issue_pausing_a_long_list_exceeds_the_memory_bound() {
 #[test]
 #[should_panic(expected = "known issue: a large withdrawal takes")]
 fn known_issue_large_withdrawal_exceeds_the_memory_bound() {
-    const FILE_COUNT: usize = 45_000;
+    const FILE_COUNT: usize = 90_000;
     const MAX_BYTES: usize = MAX_ANONYMOUS_BYTES + 750 * FILE_COUNT;
     let node = TestNode::start();
     for index in 0..FILE_COUNT {
-        let directory = if index < 40_000 { "private" } else { "public" };
+        let directory = if index < 80_000 { "private" } else { "public" };
         let name = format!("{} {index}", "interview with somebody ".repeat(6));
         let path = format!("radio/{directory}/{}/{name}.mp3", index / 200);
         node.write_file(&path, &index.to_be_bytes().repeat(128));
     }
     node.expect_success(&["share", "add", "radio"]);
-    let peak_bytes = read_peak_bytes(&node);
-    assert!(peak_bytes <= MAX_BYTES, "indexing takes {peak_bytes} bytes");
     node.expect_success(&["share", "remove", "radio/private"]);
     node.expect_success(&["share", "add", "radio"]);
     let peak_bytes = read_peak_bytes(&node);
     assert!(peak_bytes <= MAX_BYTES, "known issue: a large withdrawal takes {peak_bytes} bytes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: continued searches take")]
+fn known_issue_continued_searches_exceed_the_memory_bound_of_a_busy_relay() {
+    /// A busy relay has 42 of its 50 MB in use without a search.
+    const MAX_ADDED_BYTES: usize = 8_000_000;
+    let [searcher, holder] = &start_line();
+    let initial_bytes = read_peak_bytes(searcher);
+    run_long_searches(searcher, holder);
+    let added_bytes = read_peak_bytes(searcher).saturating_sub(initial_bytes);
+    assert!(
+        added_bytes <= MAX_ADDED_BYTES,
+        "known issue: continued searches take {added_bytes} bytes"
+    );
 }

@@ -218,12 +218,16 @@ fn file_of_two_series_is_printed_in_both_and_once_as_json() {
 
 #[test]
 fn concurrent_long_searches_do_not_truncate_each_other() {
+    let [anna, boris] = &start_line();
+    run_long_searches(anna, boris);
+}
+
+/// Continues six concurrent searches of `anna`, until each has all 2,600 files of `boris`.
+pub(crate) fn run_long_searches(anna: &TestNode, boris: &TestNode) {
     const FILE_COUNT: usize = 2600;
     let words = ["alpha", "bravo", "charlie", "delta", "foxtrot", "hotel"];
-    let [anna, boris] = start_line();
-    share_files(&boris, (1..=FILE_COUNT).map(|number| format!("{}/{number}.mp3", words.join(" "))));
+    share_files(boris, (1..=FILE_COUNT).map(|number| format!("{}/{number}.mp3", words.join(" "))));
     let result_counts = std::thread::scope(|scope| {
-        let anna = &anna;
         let threads = words.map(|word| {
             scope.spawn(move || {
                 let mut results = anna.query_json(&["search", word]);

@@ -24,26 +24,3 @@ pub(super) fn has_capacity(
     let max_bytes = if is_continued { CONTINUED_BYTES } else { AUTOMATIC_BYTES };
     own_bytes < GUARANTEED_BYTES || own_bytes + get_total_bytes() < max_bytes
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: continued searches take")]
-    fn known_issue_continued_searches_exceed_the_memory_bound_of_a_busy_relay() {
-        /// A busy relay has 42 of its 50 MB in use without a search.
-        const MAX_ADDED_BYTES: usize = 8_000_000;
-        let mut search_bytes = [0; 6];
-        for index in (0..2600).flat_map(|_| 0..6) {
-            if has_capacity(search_bytes[index], true, || search_bytes.iter().sum()) {
-                search_bytes[index] += RESULT_BYTES;
-            }
-        }
-        let added_bytes: usize = search_bytes.iter().sum();
-        assert!(
-            added_bytes <= MAX_ADDED_BYTES,
-            "known issue: continued searches take {added_bytes} bytes"
-        );
-    }
-}

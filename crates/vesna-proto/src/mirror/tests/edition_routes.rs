@@ -35,3 +35,11 @@ fn partial_mirror_that_becomes_whole_shows_no_source_which_shards_it_lacked() {
     testbed.run_for(HOUR);
     assert!(count_edition_starts(&testbed) > 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue: each shard needs a flood")]
+fn known_issue_partial_mirror_floods_for_each_shard() {
+    let testbed = start_mirror(FILE_COUNT / 2);
+    assert!(testbed.count_offered(0..FILE_COUNT) > 0);
+    assert!(count_edition_starts(&testbed) > 0, "known issue: each shard needs a flood");
+}

@@ -105,3 +105,39 @@ fn copies_survive_the_last_identifier() {
     assert_eq!(index.find_by_terms(&extract_terms("radio"), 7).count(), 4);
     assert_eq!(index.list_partial_hashes(), [create_hash(9)]);
 }
+
+/// The target is 300 MB for 3 million copies and their list. It runs again in a child process, whose
+/// memory no other test shares.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: a copy takes")]
+fn known_issue_copies_of_the_whole_archive_exceed_the_memory_target() {
+    const VARIABLE: &str = "VESNA_TEST_IS_CHILD";
+    const MAX_BYTES_PER_COPY: usize = 100;
+    let read_anonymous_bytes = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        1024 * line.trim_end_matches("kB").trim().parse::<usize>().unwrap()
+    };
+    if std::env::var_os(VARIABLE).is_none() {
+        let output = std::process::Command::new(std::env::current_exe().unwrap())
+            .args([std::thread::current().name().unwrap(), "--exact", "--nocapture"])
+            .env(VARIABLE, "1")
+            .output();
+        let errors = String::from_utf8(output.unwrap().stderr).unwrap();
+        return assert!(errors.is_empty(), "{errors}");
+    }
+    let mut index = Index::default();
+    let mut insert_copies = |numbers: std::ops::Range<u16>| {
+        for number in numbers {
+            let mut copy = create_copy(number);
+            copy.file.name = format!("Тема выпуска {number}.mp3");
+            copy.file.directory = format!("Радио/Вечерняя программа {}", number % 5000);
+            insert_copy(&mut index, &copy);
+        }
+        read_anonymous_bytes()
+    };
+    let initial_bytes = insert_copies(0..15_000);
+    let copy_bytes = (insert_copies(15_000..65_000) - initial_bytes) / 50_000;
+    assert!(copy_bytes <= MAX_BYTES_PER_COPY, "known issue: a copy takes {copy_bytes} bytes");
+}

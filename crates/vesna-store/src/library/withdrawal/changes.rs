@@ -41,19 +41,26 @@ impl Transaction<'_> {
                 withdrawn_path = Some(self.rules.key.hash_path(root));
                 self.set_file_id_withdrawn(root, true);
             }
-            let mut removed_entries = Vec::new();
-            for file in self.library.suspend_files(root) {
+            let (first_index, mut contents) = (self.entries.len(), Vec::new());
+            for file in self.library.suspend_files(root).into_iter().flatten() {
                 self.withdraw_file(&file, withdrawn_path, &mut files);
-                removed_entries.extend(file.entry.map(|entry| (file.path, entry)));
+                if let Some(AcceptedFile { hash, size, .. }) = file.entry {
+                    self.entries.push((file.path, None));
+                    contents.extend(withdrawn_path.is_none().then_some((hash, size)));
+                }
             }
             self.cancel_publications(|own| own.path.starts_with(root));
-            self.remove_entries(removed_entries);
+            self.exclude_removed_contents(first_index, contents);
             self.changed_roots.push(root.clone());
             self.effect.withdrawn_paths.push(root.clone());
         }
-        let withdrawn = self.effect.withdrawn.iter();
-        self.effect.unchanged_files =
-            withdrawn.filter_map(|hash| files.unchanged_paths.remove_entry(hash)).collect();
+        files.hashes.sort_unstable();
+        files.hashes.dedup();
+        let unchanged_files = &mut self.effect.unchanged_files;
+        unchanged_files.retain(|(hash, _)| self.exclusions.contains_key(hash));
+        unchanged_files.sort_unstable();
+        unchanged_files.dedup_by_key(|(hash, _)| *hash);
+        unchanged_files.sort_unstable_by(|left, right| left.1.cmp(&right.1));
         files
     }
 
@@ -62,7 +69,7 @@ impl Transaction<'_> {
     pub(super) fn remove_former_paths(&mut self, paths: Vec<PathBuf>) {
         for root in paths {
             self.rules.remove_shares(|share| share.path.starts_with(&root));
-            let files = self.library.suspend_files(&root).into_iter();
+            let files = self.library.suspend_files(&root).into_iter().flatten();
             self.cancel_publications(|own| own.path.starts_with(&root));
             self.remove_entries(files.filter_map(|file| Some((file.path, file.entry?))).collect());
             self.changed_roots.push(root.clone());
@@ -99,8 +106,8 @@ impl Transaction<'_> {
         let mut contents = Vec::from_iter(file.entry.map(|entry| (entry.hash, entry.size)));
         if let Some((hash, stat)) = file.content {
             if FileStat::read(path).is_some_and(|now| now.state() == stat.state()) {
-                files.read_states.insert(stat.state());
-                files.unchanged_paths.insert(hash, file.path.clone());
+                files.read_states.push(stat.state());
+                self.effect.unchanged_files.push((hash, file.path.clone()));
                 if file.entry.is_none() {
                     self.record_moves(&hash, path);
                 }
@@ -110,7 +117,7 @@ impl Transaction<'_> {
             }
         }
         for (hash, size) in contents {
-            files.hashes.insert(hash);
+            files.hashes.push(hash);
             if withdrawn_path.is_some() {
                 self.exclude_content(hash, Some(size), withdrawn_path);
             }
@@ -132,9 +139,19 @@ impl Transaction<'_> {
     pub(crate) fn remove_entries(&mut self, entries: Vec<(Arc<OsStr>, AcceptedFile)>) {
         let first_index = self.entries.len();
         self.entries.extend(entries.iter().map(|(path, _)| (path.clone(), None)));
+        let contents = entries.into_iter().map(|(_, entry)| (entry.hash, entry.size));
+        self.exclude_removed_contents(first_index, contents);
+    }
+
+    /// Completes [`Self::remove_entries`] for the removals from `first_index` on, which had `contents`.
+    fn exclude_removed_contents(
+        &mut self,
+        first_index: usize,
+        contents: impl IntoIterator<Item = (ContentHash, u64)>,
+    ) {
         self.entries[first_index..].sort_unstable_by(|left, right| left.0.cmp(&right.0));
         let mut kept_hashes = HashSet::new();
-        for (_, AcceptedFile { hash, size, .. }) in entries {
+        for (hash, size) in contents {
             if self.exclusions.contains_key(&hash) || kept_hashes.contains(&hash) {
                 continue;
             }
