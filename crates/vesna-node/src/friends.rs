@@ -236,7 +236,19 @@ impl Friends {
                 }
             }
         }
+        self.restrict_mutual_invites(context);
         self.apply_entries(context);
+    }
+
+    /// Lets only the maker of an accepted code redeem the own invite of the same name, which is not listed.
+    fn restrict_mutual_invites(&self, context: &mut Context) {
+        let records = self.states.iter().map(|state| &state.record);
+        for own in records.clone().filter(|own| own.is_inviter && own.link.is_invite_open()) {
+            let accepted =
+                records.clone().find(|other| !other.is_inviter && other.name == own.name);
+            let fingerprint = accepted.and_then(|accepted| accepted.link.get_fingerprint());
+            context.links.set_expected_fingerprint(own.link.get_link(), fingerprint);
+        }
     }
 
     /// Gives a new link layer the stored interfaces, and stores those that its links have proved since.

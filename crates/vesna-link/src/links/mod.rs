@@ -19,7 +19,7 @@ use crate::congestion::uplink::Uplink;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 use crate::friend::address::Address;
 use crate::friend::beacon::PROXY_MARKER;
-use crate::friend::identity::Identity;
+use crate::friend::identity::{Fingerprint, Identity};
 use crate::friend::own_addresses::InterfaceAddress;
 use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
@@ -142,6 +142,13 @@ impl Links {
         self.disconnect(now, link, reason);
         self.peers.retain(|peer| peer.link != link);
         self.context.events.retain(|event| event.get_link() != Some(link));
+    }
+
+    /// Lets only `fingerprint` redeem the open invite `link`, or anybody with its code.
+    pub fn set_expected_fingerprint(&mut self, link: LinkId, fingerprint: Option<Fingerprint>) {
+        if let Some(peer) = find_peer(&mut self.peers, link) {
+            peer.expected_fingerprint = fingerprint;
+        }
     }
 
     /// Pauses `link` while its new keys are being stored: it sends nothing and reports no event.

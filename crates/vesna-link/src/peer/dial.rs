@@ -347,6 +347,7 @@ impl Peer {
         context: &mut Context,
     ) -> &mut Session {
         let Friend { fingerprint, is_inviter, .. } = self.friend;
+        let fingerprint = fingerprint.or(self.expected_fingerprint);
         let dial = Dial { secret, fingerprint, serial, is_inviter, is_dialer };
         let kind = (carrier.get_transport(), is_dialer);
         self.handshakes.retain(|other| {
@@ -368,7 +369,9 @@ impl Peer {
             let Some(actual) = handshake.session.quic.get_peer_fingerprint() else {
                 return Ok(None);
             };
-            if self.friend.fingerprint.is_none() {
+            if self.friend.fingerprint.is_none()
+                && self.expected_fingerprint.is_none_or(|expected| expected == actual)
+            {
                 self.friend.fingerprint = Some(actual);
                 self.keys.update(&self.friend);
                 self.report_change(true, context);

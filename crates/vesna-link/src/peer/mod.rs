@@ -17,6 +17,7 @@ use vesna_proto::{Beacon, LinkId};
 
 use crate::event::{Event, LinkStatus, OfflineReason, Transport};
 use crate::friend::beacon::PROXY_MARKER;
+use crate::friend::identity::Fingerprint;
 use crate::friend::own_addresses::{is_dialable, is_private};
 use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
@@ -43,6 +44,8 @@ pub(crate) struct Peer {
     pub(crate) friend: Friend,
     /// The proxy for this friend alone.
     pub(crate) proxy: Option<Proxy>,
+    /// The only identity that may redeem the open invite, if that is known.
+    pub(crate) expected_fingerprint: Option<Fingerprint>,
     keys: Keyring,
     schedule: DialSchedule,
     freezes: FreezeSeries,
@@ -75,6 +78,7 @@ impl Peer {
             keys: Keyring::new(&friend),
             friend,
             proxy: None,
+            expected_fingerprint: None,
             schedule: DialSchedule::new(now),
             freezes: FreezeSeries::new(now),
             copies: CopyBackoff::new(now),

@@ -155,6 +155,26 @@ fn mutual_invites_become_one_friendship() {
 }
 
 #[test]
+fn third_party_cannot_redeem_the_own_code_of_mutual_invites() {
+    let [mut anna, boris, stranger] = [(); 3].map(|()| TestNode::start());
+    let anna_code = anna.create_invite("Boris".into()).wait().unwrap().code;
+    let boris_code = boris.create_invite("Anna".into()).wait().unwrap().code;
+    // Boris then keeps his own invite, whichever fingerprint is the smaller.
+    anna.stop();
+    let name = FriendName { is_same_person: true, .."Anna".into() };
+    boris.accept_invite(name, anna_code).wait().unwrap();
+    stranger.accept_invite("Boris".into(), boris_code).wait().unwrap();
+    let count_vacancies = || boris.get_status().wait().unwrap().friends.entry_vacancy_count;
+    wait_until(|| {
+        assert_eq!(count_vacancies(), 2);
+        stranger.get_friend("Boris").problem == Some(ConnectionProblem::WrongIdentity)
+    });
+    anna.run();
+    boris.wait_for_friends();
+    assert_eq!(count_vacancies(), 1);
+}
+
+#[test]
 fn invite_names_the_advertised_address_first() {
     let anna =
         TestNode::start_with(|config| config.advertised_addresses = vec!["localhost".into()]);
