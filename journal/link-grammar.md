@@ -22,7 +22,7 @@ Only the node formats links. The page asks it, instead of computing a second che
 ## Old links
 
 Their text ends at the first character that the release would have encoded. A sign of a cut, such as an escape in the next word, refuses a stable link and
-drops a file's name. `Radio`, a line break and `Free` still reads as `Radio`: nothing distinguishes that from a link above a sentence.
+drops a file's name. Nothing distinguishes `Radio`, a line break and `Free` from a link above a sentence, so [both are refused](bugs/line-break-cuts-a-link-without-a-checksum.md).
 
 **Lost:** links that a mail program has wrapped are refused instead of joined, and a typed title needs `%20`.
 

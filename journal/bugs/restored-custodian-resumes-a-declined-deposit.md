@@ -1,11 +1,13 @@
-# A restored custodian resumes a deposit that it has declined (open)
+# A restored custodian resumed a deposit that it had declined
 
-**Found by** an independent test of the fixes of restores.
+**Found by** an independent test of the fixes for restores.
 
-**Symptom.** A restored custodian declines a deposit whose disk is absent. The disk returns, and after a restart the deposit is accepted without a command.
+**Symptom.** A custodian was restored without the deposit's disk, and declined the request. After the disk had returned, a restart accepted the deposit again.
 
-**Cause.** The refusal is only in memory, while the account that waits for consent is stored.
+**Cause.** The account that waits for its copies was stored, and the refusal was only in memory. A repeated request erased it too.
 
-**Fix.** None was attempted. `decline_request` could store the decision in that account.
+**Fix.** `deposit decline` stores the refusal in that account, and only `deposit accept` ends it. The copies stay.
 
-**Test.** `tests/known-issues/restored_custodian_resumes_a_declined_deposit.py`, expected to fail.
+**Cost.** An account has the optional field `is_declined`.
+
+**Test.** `deposit_origins::restored_custodian_resumes_no_declined_deposit_when_its_copies_return`.

@@ -55,7 +55,7 @@ pub struct DepositSummary {
 /// The deposits that a node stores for its friends.
 pub struct Custodian {
     inventories: BTreeMap<DepositId, Inventory>,
-    /// The quota of each account that [needs consent](Account::needs_consent), in bytes.
+    /// The quota of each account that [needs consent](Account::needs_consent) and is not declined, in bytes.
     unconfirmed_quotas: BTreeMap<DepositId, u64>,
     mirror_quota_bytes: u64,
     is_metered: bool,
@@ -87,10 +87,10 @@ impl Custodian {
     pub fn new(accounts: Vec<(DepositId, Account)>, rows: Vec<(DepositId, HeldRow)>) -> Self {
         let (mut inventories, mut unconfirmed_quotas) = (BTreeMap::new(), BTreeMap::new());
         for (id, account) in accounts {
-            if account.needs_consent {
-                unconfirmed_quotas.insert(id, account.quota_bytes);
-            } else {
+            if !account.needs_consent {
                 inventories.insert(id, Inventory::new(id, account));
+            } else if !account.is_declined {
+                unconfirmed_quotas.insert(id, account.quota_bytes);
             }
         }
         for (id, row) in rows {
@@ -145,13 +145,25 @@ impl Custodian {
     }
 
     /// Hides the request of the friend at `link` until the next start. Returns whether it had one.
-    pub fn decline_request(&mut self, link: LinkId) -> bool {
+    ///
+    /// A restored account of that deposit then resumes only by [`Self::accept_deposit`].
+    pub fn decline_request(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        link: LinkId,
+    ) -> io::Result<bool> {
         let is_requesting = self.iter_requesting_links().any(|other| other == link);
-        if is_requesting {
-            self.declined_ids.extend(self.get_presented_id(link));
-            self.outbox.push_back((link, self.create_notice()));
+        let Some(id) = self.get_presented_id(link).filter(|_| is_requesting) else {
+            return Ok(false);
+        };
+        if let Some(&quota_bytes) = self.unconfirmed_quotas.get(&id) {
+            let account = Account { is_declined: true, ..Account::from_backup(quota_bytes, false) };
+            storage.save_account(id, &account, &[])?;
+            self.unconfirmed_quotas.remove(&id);
         }
-        is_requesting
+        self.declined_ids.insert(id);
+        self.outbox.push_back((link, self.create_notice()));
+        Ok(true)
     }
 
     /// Returns the accepted deposits.
@@ -290,7 +302,7 @@ impl Custodian {
         }
         // The copies of a restored deposit may return later, as when their disk is mounted.
         for (id, quota_bytes) in self.unconfirmed_quotas.clone() {
-            if !self.declined_ids.contains(&id) && storage.has_copy_files(id) {
+            if storage.has_copy_files(id) {
                 // After a failure, the next check tries again.
                 self.accept_deposit(storage, id, quota_bytes).ok();
             }

@@ -24,6 +24,9 @@ pub struct Account {
     /// since, so it counts as not accepted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) needs_consent: bool,
+    /// Whether the user has refused that consent, so that the return of its copies does not give it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_declined: bool,
 }
 
 impl Account {
@@ -37,6 +40,7 @@ impl Account {
             is_paused: false,
             recent_releases: Vec::new(),
             needs_consent: false,
+            is_declined: false,
         }
     }
 

@@ -23,7 +23,27 @@ pub(super) fn read_title(text: &str) -> Option<(&str, &str)> {
     let has_typed_space = !title.is_ascii()
         && !title.contains('%')
         && rest.strip_prefix(' ').is_some_and(|next| next.starts_with(char::is_alphanumeric));
-    (!has_typed_space && !is_cut(title, rest)).then_some((title, rest))
+    (!has_typed_space && !is_cut(title, rest) && !may_be_wrapped(title, rest))
+        .then_some((title, rest))
+}
+
+/// Returns whether `rest` starts with one line break, and a word that could continue `title`. That
+/// may as well be a sentence below the link, but a guess could open another programme.
+fn may_be_wrapped(title: &str, rest: &str) -> bool {
+    let next_line = rest.trim_start_matches(is_line_decoration);
+    if rest[..rest.len() - next_line.len()].matches('\n').count() != 1 {
+        return false;
+    }
+    let (word, after) = split_encoded_text(next_line, TITLE_MARKS);
+    let is_list_number = word.bytes().all(|byte| byte.is_ascii_digit())
+        && (after.starts_with(". ") || after.starts_with(") "));
+    // An address or another link goes on after its first mark.
+    let is_address = after.starts_with(['.', ':', '@'])
+        && after[1..].starts_with(|next: char| next.is_alphanumeric() || next == '/');
+    let continues_title = word
+        .trim_start_matches('-')
+        .starts_with(|first: char| first.is_ascii() || (first.is_lowercase() && !title.is_ascii()));
+    continues_title && !is_list_number && !is_address
 }
 
 /// Returns the name in the `text` after a hash, unless it seems cut, and the rest.

@@ -43,7 +43,8 @@ impl DepositWorker {
         name: &str,
     ) -> Result<(), Error> {
         let friend = find_friend(friends, name)?;
-        if !self.deposits.custodian.decline_request(friend.link) {
+        let result = self.deposits.custodian.decline_request(&mut self.store, friend.link);
+        if !result.map_err(|cause| self.create_write_error(cause))? {
             return Err(DepositError::DepositNotRequested { name: friend.name.clone() }.into());
         }
         Ok(())

@@ -72,9 +72,12 @@ fn has_extension(path: &Path, extensions: &[&str]) -> bool {
     is_listed(path.extension().unwrap_or_default().as_encoded_bytes(), extensions)
 }
 
-/// Returns whether `name` starts with a dot, or is that of a system directory or a recycle bin.
+/// Returns whether `name` starts with a dot, or is that of a system directory or a recycle bin. A
+/// title that starts with an ellipsis does not count.
 pub fn is_hidden(name: &OsStr) -> bool {
-    check_name(name.as_encoded_bytes()).is_err()
+    let name = name.as_encoded_bytes();
+    let is_title = name.strip_prefix(b"...").is_some_and(|rest| !rest.is_empty());
+    !is_title && check_name(name).is_err()
 }
 
 fn is_recycle_bin(name: &[u8]) -> bool {

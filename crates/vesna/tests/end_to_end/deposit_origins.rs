@@ -270,6 +270,34 @@ fn restored_custodian_resumes_a_deposit_whose_copies_return_after_its_start() {
 }
 
 #[test]
+fn restored_custodian_resumes_no_declined_deposit_when_its_copies_return() {
+    let [publisher, mut custodian, listener] = start_line();
+    publisher.share_file("Эфир.mp3", b"stored");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    let mut copy = export_to_new_home(&custodian);
+    custodian.stop_process();
+    import_and_run(&mut copy);
+    for name in ["previous", "next"] {
+        copy.expect_success(&["friend", "restore", "--direct", name]);
+    }
+    wait_until(|| get_status(&copy)["requests"] == json!(["previous"]));
+    copy.expect_success(&["deposit", "decline", "previous"]);
+    copy.stop_process();
+    for entry in fs::read_dir(custodian.resolve_path("data/deposits")).unwrap().flatten() {
+        fs::rename(entry.path(), copy.resolve_path("data/deposits").join(entry.file_name()))
+            .unwrap();
+    }
+    copy.run(&crate::backup::PASSPHRASE);
+    copy.wait_for_friends();
+    assert!(search_names(&listener).is_empty());
+    assert_eq!(get_status(&copy)["stored"], json!([]));
+    wait_until(|| get_status(&copy)["requests"] == json!(["previous"]));
+    copy.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.5"]);
+    wait_until(|| search_names(&listener) == ["Эфир.mp3"]);
+}
+
+#[test]
 fn restored_custodian_resumes_no_deposit_without_its_copies_until_it_is_accepted() {
     let [publisher, mut custodian, listener] = start_line();
     publisher.share_file("Эфир.mp3", b"refused");

@@ -130,15 +130,26 @@ fn import_leaves_out_pending_downloaded_and_deleted_files() {
 fn import_names_each_hidden_directory_that_it_does_not_read() {
     let [maintainer, mirror] = start_line();
     let files = generate_files(1, 1000);
-    mirror.write_file("disk/...И справедливость/.old/0.mp3", b"unlisted");
-    mirror.write_file("disk/...И справедливость/1.mp3", &files[0].1);
+    mirror.write_file("disk/.архив/.old/0.mp3", b"unlisted");
+    mirror.write_file("disk/.архив/1.mp3", &files[0].1);
     follow_catalog(&maintainer, &mirror, &files);
 
     let (status, has_succeeded, stderr) = run_import(&mirror);
-    assert!(has_succeeded && stderr.contains("...И справедливость"), "{stderr}");
+    assert!(has_succeeded && stderr.contains(".архив"), "{stderr}");
     assert!(status["imported_count"] == 0 && status["hidden_directory_count"] == 1, "{status}");
     let path = status["hidden_directories"][0].as_str().unwrap();
     assert!(mirror.expect_success(&["mirror", "import", path]).contains("Imported 1 file"));
+}
+
+#[test]
+fn import_reads_a_directory_whose_title_starts_with_an_ellipsis() {
+    let [maintainer, mirror] = start_line();
+    let files = generate_files(1, 1000);
+    mirror.write_file("disk/...И справедливость/1.mp3", &files[0].1);
+    follow_catalog(&maintainer, &mirror, &files);
+    let (status, has_succeeded, stderr) = run_import(&mirror);
+    assert!(has_succeeded, "{stderr}");
+    assert!(status["imported_count"] == 1 && status["hidden_directory_count"] == 0, "{status}");
 }
 
 #[test]

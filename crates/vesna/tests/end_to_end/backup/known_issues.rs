@@ -28,6 +28,20 @@ fn count_offered_files(node: &TestNode) -> usize {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the unrelated file")]
+fn known_issue_share_at_a_new_path_inherits_the_withdrawal_of_a_namesake() {
+    let node = TestNode::start();
+    node.write_file("radio/01.mp3", b"private");
+    node.expect_success(&["share", "add", "radio", "--exclude", "radio/01.mp3"]);
+    let mut copy = export_to_new_home(&node);
+    import_and_run(&mut copy);
+    // Nothing tells it from an edit of the withdrawn file, in a renamed copy of that share.
+    copy.write_file("concerts/01.mp3", b"unrelated");
+    copy.expect_success(&["share", "add", "concerts"]);
+    assert_eq!(count_offered_files(&copy), 1, "known issue: the unrelated file is withdrawn");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the node serves")]
 fn known_issue_backup_from_before_the_request_serves_the_library() {
     let copy = restore_before(start_deposit);

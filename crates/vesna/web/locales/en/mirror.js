@@ -68,7 +68,7 @@ export const MIRROR = {
   "import.skipped": "Already stored, or not listed for this mirror: {count}.",
   "import.withheld": "Left out as withdrawn, pending or downloaded: {count}.",
   "import.hiddenFolders": "Hidden or system folders that were not read: {count}.",
-  "import.hiddenFolder": "Hidden, so it needs an import of its own: {path}",
+  "import.hiddenFolder": "Not read, as hidden or a recycle bin: {path}",
   "import.noSpace": "No space for: {count}.",
   "import.beyondQuota":
     "Not in the parts of the catalog that fit into the mirror’s space: {count}. To import more, give it more space.",
