@@ -658,9 +658,7 @@ fn declined_request_is_shown_again_only_after_a_command() {
     network.set_custodian(Some(CUSTODIAN)).unwrap();
     assert_eq!(count_requests(&mut network), 1);
     let node = &mut network.nodes[CUSTODIAN];
-    assert!(
-        node.deposits.custodian.decline_request(&mut node.disk, get_link(CUSTODIAN)).unwrap()
-    );
+    assert!(node.deposits.custodian.decline_request(&mut node.disk, get_link(CUSTODIAN)).unwrap());
     network.set_connected(CUSTODIAN, false);
     assert_eq!(count_requests(&mut network), 0);
     assert_eq!(network.depositor().get_state(), SessionState::Refused(Refusal::Declined));

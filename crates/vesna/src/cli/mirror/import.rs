@@ -55,9 +55,7 @@ pub(super) fn run_import(
         }
     }
     for path in &status.hidden_directories {
-        print_notice(format_args!(
-            "Not read, as hidden or a recycle bin: {path}"
-        ));
+        print_notice(format_args!("Not read, as hidden or a recycle bin: {path}"));
     }
     format.print_result(&status, describe_import(&status))?;
     match status.state {
