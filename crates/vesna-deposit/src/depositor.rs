@@ -13,6 +13,7 @@ mod lists;
 mod merge;
 mod recovery;
 mod replica;
+mod restore;
 mod session;
 mod status;
 mod storage;

@@ -227,53 +227,71 @@ impl OpenedBackup {
 
     /// Returns what [`Self::merge`] cannot keep of `replaced`, if anything.
     pub fn find_loss(&self, replaced: &StateReader) -> Result<Option<RestoreLoss>, Error> {
-        let (mut publishers, current) =
-            (self.0.publishers.clone(), PublisherBackup::read(replaced)?);
-        if self.has_identity_of(replaced)? {
-            let library = LibraryBackup::read(replaced)?;
-            publishers.merge(&current, |key| library.has_revocation(key));
+        let (publishers, current) = if self.has_identity_of(replaced)? {
+            self.merge_publishers(replaced, &LibraryBackup::read(replaced)?)?
         } else if self.0.deposits.lacks_deposit_of(replaced)? {
             return Ok(Some(RestoreLoss::Deposit));
-        }
+        } else {
+            (self.0.publishers.clone(), PublisherBackup::read(replaced)?)
+        };
         Ok(publishers.lacks_only_key_of(&current).then_some(RestoreLoss::PublishingKey))
     }
 
+    /// Returns the merged publishers, and those of `replaced`, whose library is `library`. Neither has
+    /// a key that the backup or `replaced` knows to be revoked.
+    fn merge_publishers(
+        &self,
+        replaced: &StateReader,
+        library: &LibraryBackup,
+    ) -> Result<(PublisherBackup, PublisherBackup), Error> {
+        let (mut merged, mut current) =
+            (self.0.publishers.clone(), PublisherBackup::read(replaced)?);
+        let is_revoked = |key| library.has_revocation(key) || self.0.library.has_revocation(key);
+        merged.erase_revoked_key(is_revoked);
+        current.erase_revoked_key(is_revoked);
+        merged.merge(&current);
+        Ok((merged, current))
+    }
+
     /// Adds the keys and the restrictions of `replaced`, the state of a stopped node, and
-    /// `running_restrictions`, which that node had in memory.
+    /// `running_restrictions`, which that node had in memory. That state may be older or newer than
+    /// the backup.
     ///
-    /// Another identity gets only what belongs to the computer: its proxies, network interfaces,
-    /// traffic, mirror and downloads.
+    /// Another identity gets only what belongs to the computer: its withdrawals, release times,
+    /// proxies, network interfaces, traffic, mirror and downloads.
     pub fn merge(
         &mut self,
         replaced: &StateReader,
         running_restrictions: Option<LibraryBackup>,
     ) -> Result<(), Error> {
         let is_own = self.has_identity_of(replaced)?;
-        let backup = &mut self.0;
         let friends: StoredFriends = replaced.load(FRIENDS_FORMAT)?.unwrap_or_default();
         let mut downloads = read_downloads(replaced)?;
-        if is_own {
+        let mut library = LibraryBackup::read(replaced)?;
+        let publishers = is_own.then(|| self.merge_publishers(replaced, &library)).transpose()?;
+        let backup = &mut self.0;
+        if let Some((merged, current)) = publishers {
             backup.friends.merge_friends(&friends);
-            let publishers = PublisherBackup::read(replaced)?;
-            let library = LibraryBackup::read(replaced)?;
-            backup.publishers.merge(&publishers, |key| library.has_revocation(key));
-            if backup.publishers.get_own_key() == publishers.get_own_key() {
+            backup.publishers = merged;
+            let own_key = backup.publishers.get_own_key();
+            if own_key == current.get_own_key() {
                 backup.copies.merge_catalogs(replaced)?;
             }
             backup.deposits.merge(replaced)?;
             // The importer would put these over the newer rows.
             backup.custodian.take_if(|_| backup.deposits.has_depositor());
             backup.accounts.take_if(|_| backup.deposits.has_accounts());
-            // The rows on the disk come last, since they may be newer.
-            for library in running_restrictions.into_iter().chain([library]) {
-                backup.library.merge(library)?;
-            }
+        } else {
+            library.remove_statements();
         }
-        backup.friends.proved_interfaces.clone_from(&friends.proved_interfaces);
+        for library in running_restrictions.into_iter().chain([library]) {
+            backup.library.merge(library)?;
+        }
+        backup.friends.merge_networks(&friends);
         backup.friends.merge_proxies(friends);
         backup.copies.merge_keys(replaced)?;
         let catalog = replaced.load(Document::Mirror.get_format())?;
-        backup.mirror_catalog = catalog.or(backup.mirror_catalog.take());
+        backup.mirror_catalog = choose_subscription(backup.mirror_catalog.take(), catalog);
         let purges = [backup.mirror_purges.take(), CopyBackup::read_purges(replaced)?];
         backup.mirror_purges = purges.into_iter().flatten().reduce(MirrorState::merge_purges);
         backup.usage.merge(read_usage(replaced)?);
@@ -331,5 +349,22 @@ impl OpenedBackup {
         library.restore(directory)?;
         directory.save(IDENTITY_FORMAT, &identity)?;
         Ok(friends.records.len())
+    }
+}
+
+/// Returns the mirror's document with the link that the user has chosen last. That of `replaced`
+/// prevails if it has ended the choice, or if the documents have no times.
+fn choose_subscription(
+    backup: Option<serde_json::Value>,
+    replaced: Option<serde_json::Value>,
+) -> Option<serde_json::Value> {
+    let get_time = |document: &serde_json::Value| document["followed_at_unix_s"].as_u64();
+    match (backup, replaced) {
+        (Some(backup), Some(replaced))
+            if !replaced.is_null() && get_time(&backup) > get_time(&replaced) =>
+        {
+            Some(backup)
+        }
+        (backup, replaced) => replaced.or(backup),
     }
 }

@@ -78,6 +78,9 @@ pub struct FollowedCatalog {
 pub(crate) struct Subscription {
     resolution: Resolution,
     updated_at_unix_s: u64,
+    /// When the user chose the link, by which a restore finds the later choice. Release 0.3.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    followed_at_unix_s: Option<u64>,
     /// Whether the user chose it while the mirror was off, and has set no quota since. `None` in
     /// a document of release fb2d487, until the first quota is applied.
     #[serde(default)]
@@ -161,6 +164,7 @@ impl Mirror {
             self.subscription = Some(Subscription {
                 resolution,
                 updated_at_unix_s: get_unix_time(),
+                followed_at_unix_s: Some(get_unix_time()),
                 is_awaiting_quota: Some(context.protocol.storage().mirror_quota() == 0),
             });
             self.changed_at = context.time;

@@ -64,6 +64,7 @@ const TABLE_ROLES: &[(&str, TableRole)] = &[
     ("editions", TableRole::Independent),
     ("entries", TableRole::KnownFile),
     ("exclusions", TableRole::Restriction),
+    ("former_library_keys", TableRole::Restriction),
     ("former_shares", TableRole::Independent),
     ("imported", TableRole::Independent),
     ("imported_deposit_disks", TableRole::Independent),

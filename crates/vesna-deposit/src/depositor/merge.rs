@@ -283,7 +283,7 @@ fn merge_versions(local: &Slot, remote: &Row) -> Row {
 }
 
 /// Returns a value that is greater for a later version of a row.
-fn get_rank(row: &Row) -> impl Ord + use<> {
+pub(super) fn get_rank(row: &Row) -> impl Ord + use<> {
     let Epoch { readmission_count, revival_count } = row.epoch;
     let is_tombstone = row.entry().is_none();
     (readmission_count, row.has_cause(Cause::Withdrawn), revival_count, is_tombstone, row.revision)

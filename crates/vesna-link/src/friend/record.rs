@@ -16,7 +16,7 @@ use vesna_proto::LinkId;
 use super::address::Address;
 use super::identity::{Fingerprint, Identity, InviteKey, Secret, generate_bytes};
 use super::invite::{Invite, InviteError};
-use super::serials::{SerialHistory, resume_serial, skip_used_epochs};
+use super::serials::{SerialHistory, get_serial_time_us, resume_serial, skip_used_epochs};
 
 /// Everything that must be stored to connect to one friend.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +159,37 @@ impl Friend {
     pub fn skip_used_serials(&mut self) {
         self.sent_serial = skip_used_epochs(self.sent_serial);
         self.is_restored = true;
+    }
+
+    /// Adds what `other`, another stored version of this record, knows. Either may be the later one.
+    pub fn merge(&mut self, mut other: Self) {
+        let get_progress = |it: &Self| (it.invite_expiry_time.is_none(), it.received_serial);
+        if get_progress(&other) >= get_progress(self) {
+            std::mem::swap(self, &mut other);
+        }
+        self.sent_serial = self.sent_serial.max(other.sent_serial);
+        // A direct dial to a friend with a proxy would show the friendship.
+        self.is_proxied |= other.is_proxied;
+        // Anyone who saw the code of an open invite could have raised its serial numbers.
+        if other.invite_expiry_time.is_none()
+            && other.received_beacon_serial > self.received_beacon_serial
+        {
+            self.received_beacon_serial = other.received_beacon_serial;
+            self.beacon_history = other.beacon_history;
+        }
+        // The next connection replaces the learned addresses.
+        other.learned_addresses.retain(|address| !self.learned_addresses.contains(address));
+        self.learned_addresses.append(&mut other.learned_addresses);
+        other.addresses.retain(|address| !self.addresses.contains(address));
+        self.addresses.append(&mut other.addresses);
+    }
+
+    /// Returns whether this record was in use after the friend's last dial of `other`, a record of the
+    /// same friend with another secret. It is false if the friend has never dialed `other`.
+    pub fn is_used_after(&self, other: &Self) -> bool {
+        let get_dial_time_us = |it: &Self| get_serial_time_us(it.received_serial);
+        let used_at_us = get_dial_time_us(self).max(get_serial_time_us(self.sent_serial));
+        other.received_serial > 0 && used_at_us > get_dial_time_us(other)
     }
 
     /// Prepares a stored record for use at the wall clock `now_us`.

@@ -153,6 +153,11 @@ pub(crate) fn get_next_serial(last: u64, now_us: u64) -> u64 {
     last.saturating_add(1).max(last - last % SERIAL_EPOCH_LEN + now_us % SERIAL_EPOCH_LEN)
 }
 
+/// Returns the sender's wall clock in `serial`, in Unix microseconds.
+pub(crate) fn get_serial_time_us(serial: u64) -> u64 {
+    serial % SERIAL_EPOCH_LEN
+}
+
 /// Returns the serial number to continue from at a start. If the clock is behind `stored`, numbers
 /// above `stored` may have been used without being stored, so a new epoch begins.
 pub(crate) fn resume_serial(stored: u64, now_us: u64) -> u64 {

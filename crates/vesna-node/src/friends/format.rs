@@ -47,6 +47,10 @@ pub(crate) struct FriendRecord {
     /// The one of the link's addresses that the user has typed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) typed_address: Option<vesna_link::Address>,
+    /// When the invite was made or accepted, by which a restore finds the later of two secrets of one
+    /// friend. Release 0.3.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) created_at_unix_s: Option<u64>,
 }
 
 impl FriendRecord {
@@ -60,6 +64,7 @@ impl FriendRecord {
             online_share: RunningMean::default(),
             invite_checked_at_unix_s: None,
             typed_address: None,
+            created_at_unix_s: None,
         }
     }
 }

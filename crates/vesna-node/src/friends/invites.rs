@@ -259,7 +259,8 @@ impl Friends {
             return Err(FriendError::TooManyFriends { max_count: MAX_FRIEND_COUNT }.into());
         }
         self.remove_records(context, |state| replaced_links.contains(&state.get_link()));
-        let record = FriendRecord::new(name.clone(), is_inviter, link);
+        let mut record = FriendRecord::new(name.clone(), is_inviter, link);
+        record.created_at_unix_s = Some(get_unix_time());
         self.states.push(FriendState::new(context.now, record));
         self.sync_links(context);
         self.set_friend_proxy(context, &name, proxy)

@@ -1,12 +1,12 @@
 //! The part of a backup that concerns deposits.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
-use std::{fs, io};
+use std::{fs, io, mem};
 
 use serde::{Deserialize, Serialize};
-use vesna_deposit::{Account, DepositId};
+use vesna_deposit::{Account, DepositId, Record};
 use vesna_proto::mirror::CopyState;
 
 use super::commands::COMMANDS;
@@ -76,17 +76,11 @@ impl DepositBackup {
         self.own.take_table(RECORDS, rows);
     }
 
-    /// Adds the deposits of `replaced`, a state of the same identity, which prevail. Where the keys
-    /// of a deposit differ, its copies under the backup's key are stored again under the other.
+    /// Adds the deposits of `replaced`, a state of the same identity. Its accounts prevail. Where
+    /// the keys of a deposit differ, its copies under the backup's key are stored again under the other.
     pub fn merge(&mut self, replaced: &StateReader) -> Result<(), Error> {
-        let current = Self::read(replaced)?;
-        // A node that has lost its database has a header without records, until its custodian returns
-        // them. The backup then has the only copy of the changes that the custodian never confirmed.
-        if current.own.has_rows(DEPOSITOR)
-            && (current.own.has_rows(RECORDS) || !self.own.has_rows(DEPOSITOR))
-        {
-            (self.own, self.collections) = (current.own, current.collections);
-        }
+        let mut current = Self::read(replaced)?;
+        self.merge_depositor(&mut current)?;
         for own in &self.accepted {
             let other = current.accepted.iter().find(|other| other.id == own.id);
             if let (Some(old_key), Some(new_key)) = (&own.key, other.and_then(|it| it.key.as_ref()))
@@ -102,6 +96,40 @@ impl DepositBackup {
         self.stored =
             replaced.read_tables(&[ACCOUNTS.name(), COPY_KEYS.name(), HELD_ROWS.name()])?;
         self.recovery = replaced.load(RECOVERY_DOCUMENT)?;
+        Ok(())
+    }
+
+    /// Takes the depositor's rows out of `current`. The later state decides on the custodian, every
+    /// other custodian becomes a former one, and each file keeps its later record.
+    fn merge_depositor(&mut self, current: &mut Self) -> Result<(), Error> {
+        let Some(((), mut later_header)) = current.own.load_rows(DEPOSITOR)?.pop() else {
+            return Ok(());
+        };
+        let mut earlier_header = self.own.load_rows(DEPOSITOR)?.pop().unwrap_or_default().1;
+        let (mut earlier, mut later) = (mem::take(&mut self.own), mem::take(&mut current.own));
+        let mut collections = [&mut self.collections, &mut current.collections].map(mem::take);
+        if earlier_header.is_later_than(&later_header) {
+            mem::swap(&mut earlier_header, &mut later_header);
+            mem::swap(&mut earlier, &mut later);
+            collections.reverse();
+        }
+        later_header.add_former_deposits(&earlier_header);
+        let mut records = BTreeMap::from_iter(later.load_rows(RECORDS)?);
+        for (key, record) in earlier.load_rows(RECORDS)? {
+            if records.get(&key).is_none_or(|other| record.outranks(other)) {
+                records.insert(key, record);
+            }
+        }
+        let mut changes = Changeset::default();
+        changes.put(DEPOSITOR, &(), &later_header);
+        records.iter().for_each(|(key, record)| changes.put(RECORDS, key, record));
+        let hashes = records.values().filter_map(Record::get_unstored_replacement).collect();
+        self.collections = CollectionBackup::merge(collections, &hashes);
+        // A node that has lost its database has a header without records, until its custodian returns
+        // them. The other state then has the only copy of the commands that the manifest lacks.
+        self.own = if later.has_rows(RECORDS) { later } else { earlier };
+        self.own.retain_tables(&[RETRACTED_FILES.name(), COMMANDS.name()]);
+        self.own.append(Snapshot::from_changes(changes));
         Ok(())
     }
 

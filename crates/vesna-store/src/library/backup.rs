@@ -11,7 +11,8 @@ use super::collections::StatementBackup;
 use super::former_shares::{self, build_former_shares};
 use super::rules::Rules;
 use super::state::{
-    BACKUP_TABLES, EXCLUSIONS, KEY, PUBLICATIONS, Publication, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
+    BACKUP_TABLES, EXCLUSIONS, FORMER_KEYS, KEY, PUBLICATIONS, Publication, UNNAMED_DIRECTORIES,
+    WITHDRAWN_PATHS,
 };
 use crate::directory::StateReader;
 use crate::publisher_key::PublisherKey;
@@ -56,39 +57,46 @@ impl LibraryBackup {
         self.rows.take_table(EXCLUSIONS, rows);
     }
 
-    /// Adds the restrictions of `current`, the library that the restore replaces.
+    /// Adds the restrictions of `current`, the library that the restore replaces. Either library may be
+    /// the later one, so the stricter of two restrictions prevails.
     pub fn merge(&mut self, current: Self) -> Result<(), Error> {
         self.statements.merge(current.statements);
-        let is_replaced = |own: &Publication| {
-            current.publications.iter().any(|it| it.path == own.path && it.hash == own.hash)
-        };
-        self.publications.retain(|own| !is_replaced(own));
-        self.publications.extend(current.publications);
-        let [own_key, current_key] = [&self.rows, &current.rows].map(|rows| rows.load_rows(KEY));
-        if own_key?.pop().zip(current_key?.pop()).is_some_and(|(own, current)| own != current) {
-            // A lost database was replaced by one with another key, and a library has only one.
-            let rows = &self.rows;
-            if !(rows.has_rows(EXCLUSIONS)
-                || rows.has_rows(WITHDRAWN_PATHS)
-                || rows.has_rows(UNNAMED_DIRECTORIES))
-            {
-                self.rows = current.rows;
+        for publication in current.publications {
+            let is_same = |own: &&mut Publication| {
+                own.path == publication.path && own.hash == publication.hash
+            };
+            match self.publications.iter_mut().find(is_same) {
+                Some(own) if own.unix_s > publication.unix_s => {}
+                Some(own) => *own = publication,
+                None => self.publications.push(publication),
             }
-            return Ok(());
         }
-        let mut own_exclusions = HashMap::<_, _>::from_iter(self.rows.load_rows(EXCLUSIONS)?);
         let mut changes = Changeset::default();
-        for (content, mut exclusion) in current.rows.load_rows(EXCLUSIONS)? {
-            if let Some(own) = own_exclusions.remove(&content) {
-                exclusion.paths.extend(own.paths);
-                exclusion.paths.sort_unstable();
-                exclusion.paths.dedup();
-                changes.put(EXCLUSIONS, &content, &exclusion);
+        // A keyed hash cannot be converted to another key, so each key with a restriction stays.
+        let [own_key, current_key] = [&self.rows, &current.rows].map(|rows| rows.load_rows(KEY));
+        if let Some((((), own_key), ((), current_key))) = own_key?.pop().zip(current_key?.pop())
+            && own_key != current_key
+        {
+            if !has_restrictions(&current.rows) {
+                return Ok(());
+            } else if has_restrictions(&self.rows) {
+                changes.put(FORMER_KEYS, &own_key, &());
+            }
+        }
+        let own_exclusions = HashMap::<_, _>::from_iter(self.rows.load_rows(EXCLUSIONS)?);
+        for (content, exclusion) in current.rows.load_rows(EXCLUSIONS)? {
+            if let Some(own) = own_exclusions.get(&content) {
+                changes.put(EXCLUSIONS, &content, &exclusion.merge(own));
             }
         }
         self.rows.append(current.rows);
         self.add_rows(changes);
         Ok(())
+    }
+
+    /// Leaves out the redirects and revocations, which belong to an identity and not to its files.
+    pub fn remove_statements(&mut self) {
+        self.statements = StatementBackup::default();
     }
 
     /// Returns whether it has a revocation of `key`.
@@ -110,6 +118,12 @@ impl LibraryBackup {
     }
 }
 
+fn has_restrictions(rows: &Snapshot) -> bool {
+    rows.has_rows(EXCLUSIONS)
+        || rows.has_rows(WITHDRAWN_PATHS)
+        || rows.has_rows(UNNAMED_DIRECTORIES)
+}
+
 /// Returns those of `publications` that wait for their times, as a backup holds them.
 fn select_waiting(publications: impl Iterator<Item = Publication>) -> Vec<Publication> {
     let waiting = publications.filter(|own| !own.is_due);
@@ -124,6 +138,7 @@ impl Library {
         let mut changes = Changeset::default();
         rules.write_difference(&Rules::default(), &mut changes);
         changes.put(KEY, &(), &rules.key);
+        rules.former_keys.iter().for_each(|key| changes.put(FORMER_KEYS, key, &()));
         for (content, exclusion) in self.table.read().iter_exclusions() {
             changes.put(EXCLUSIONS, content, exclusion);
         }

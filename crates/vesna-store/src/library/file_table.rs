@@ -328,12 +328,13 @@ impl FileTable {
 
     /// Replaces the exclusion of `hash`, and updates the slots with that hash.
     pub(super) fn set_exclusion(&mut self, hash: &ContentHash, exclusion: Option<Exclusion>) {
-        let content = self.rules.key.hash_content(hash);
-        if let Some(size) = self.exclusions.remove(&content).and_then(|old| old.size) {
-            self.excluded_sizes.remove(&(size, content));
+        for content in self.rules.iter_keys().map(|key| key.hash_content(hash)) {
+            if let Some(size) = self.exclusions.remove(&content).and_then(|old| old.size) {
+                self.excluded_sizes.remove(&(size, content));
+            }
         }
         if let Some(exclusion) = exclusion {
-            self.load_exclusion(content, exclusion);
+            self.load_exclusion(self.rules.key.hash_content(hash), exclusion);
         }
         self.revision += 1;
         self.push_change(*hash);
@@ -346,11 +347,18 @@ impl FileTable {
         self.exclusions.iter()
     }
 
+    /// Returns the exclusion of `hash`. Of its rows under several keys, that is the strictest.
     pub(super) fn find_exclusion(&self, hash: &ContentHash) -> Option<&Exclusion> {
         if self.exclusions.is_empty() {
             return None;
         }
-        self.exclusions.get(&self.rules.key.hash_content(hash))
+        (self.iter_exclusion_rows(hash))
+            .max_by_key(|row| (row.covers_copies(), row.is_withdrawal(), !row.is_kept_listed))
+    }
+
+    fn iter_exclusion_rows(&self, hash: &ContentHash) -> impl Iterator<Item = &Exclusion> {
+        let hash = *hash;
+        self.rules.iter_keys().filter_map(move |key| self.exclusions.get(&key.hash_content(&hash)))
     }
 
     /// Returns the keyed hash of the last version that has replaced the content of `exclusion`.
@@ -372,9 +380,10 @@ impl FileTable {
     }
 
     pub(super) fn has_excluded_size(&self, size: u64) -> bool {
-        let size = self.rules.key.hash_size(size);
-        let mut later = self.excluded_sizes.range((size, KeyedHash(Default::default()))..);
-        later.next().is_some_and(|found| found.0 == size)
+        self.rules.iter_keys().map(|key| key.hash_size(size)).any(|size| {
+            let mut later = self.excluded_sizes.range((size, KeyedHash(Default::default()))..);
+            later.next().is_some_and(|found| found.0 == size)
+        })
     }
 
     pub(super) fn find_known_path(&self, path: &Path) -> Option<KnownPath> {

@@ -131,14 +131,14 @@ impl Library {
             named_paths.insert(root.clone());
         }
         let mut readmitted_paths: HashSet<KeyedHash> =
-            options.include.iter().map(|path| rules.key.hash_path(path)).collect();
+            options.include.iter().flat_map(|path| rules.list_path_hashes(path)).collect();
         if kind == RequestKind::Share {
-            readmitted_paths.insert(rules.key.hash_path(&root));
+            readmitted_paths.extend(rules.list_path_hashes(&root));
             // A withdrawal above the root may have ended while these files were still withdrawn.
             let is_below_withdrawn = rules.classify_path(&root).0 == Coverage::BelowWithdrawn;
             let ancestors =
                 root.ancestors().filter(|path| is_below_withdrawn || !rules.is_withdrawn(path));
-            readmitted_paths.extend(ancestors.map(|path| rules.key.hash_path(path)));
+            readmitted_paths.extend(ancestors.flat_map(|path| rules.list_path_hashes(path)));
             // Only a new share stands for them, so that a repeated command accepts no later download.
             options.downloads |=
                 rules.get_share(&root).is_none() && self.is_download_directory(&root);

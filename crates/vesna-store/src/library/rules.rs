@@ -12,8 +12,8 @@ use super::file_stat::FileStat;
 use super::keyed_hash::{HashKey, KeyedHash};
 use super::names;
 use super::state::{
-    DIRECTORY_MOVES, DirectoryMove, KEY, PUBLICATIONS, Publication, REPLACED_CONTENTS, SHARES,
-    ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
+    DIRECTORY_MOVES, DirectoryMove, FORMER_KEYS, KEY, PUBLICATIONS, Publication, REPLACED_CONTENTS,
+    SHARES, ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
 };
 use crate::error::IoResultExt;
 use crate::regular_file::is_canonical;
@@ -22,7 +22,10 @@ use crate::{Changeset, DataDirectory, Error, platform};
 /// Its size grows with the number of commands and of [`REPLACED_CONTENTS`], and not with the library.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Rules {
+    /// The key of every new keyed hash.
     pub(super) key: HashKey,
+    /// The other keys under which a restriction may be stored.
+    pub(super) former_keys: Vec<HashKey>,
     shares: HashMap<OsString, ShareRule>,
     /// The keys of `shares`, in which a directory is followed by all that is below it.
     share_paths: BTreeSet<PathBuf>,
@@ -52,6 +55,9 @@ impl Rules {
             None => HashKey::generate().add_context("create a key in", directory.path())?,
         };
         let mut rules = Self { key, ..Self::default() };
+        directory.visit_rows(FORMER_KEYS, |key, ()| rules.former_keys.push(key))?;
+        // A later restore can make a former key the current one again.
+        rules.former_keys.retain(|former_key| *former_key != key);
         directory.visit_rows(SHARES, |_, share| {
             rules.share_paths.insert(share.path.clone());
             rules.shares.insert(share.path.clone().into(), share);
@@ -128,7 +134,17 @@ impl Rules {
     }
 
     fn is_in_set(&self, set: &BTreeSet<KeyedHash>, path: &Path) -> bool {
-        !set.is_empty() && set.contains(&self.key.hash_path(path))
+        !set.is_empty() && self.iter_keys().any(|key| set.contains(&key.hash_path(path)))
+    }
+
+    /// Returns the keys under which a restriction may be stored, the current one first.
+    pub(super) fn iter_keys(&self) -> impl Iterator<Item = &HashKey> {
+        std::iter::once(&self.key).chain(&self.former_keys)
+    }
+
+    /// Returns the keyed hash of `path` under each key.
+    pub(super) fn list_path_hashes(&self, path: &Path) -> Vec<KeyedHash> {
+        self.iter_keys().map(|key| key.hash_path(path)).collect()
     }
 
     /// Returns the coverage of `path`, and the innermost share at or above it.
@@ -190,13 +206,14 @@ impl Rules {
 
     /// Adds `share`, or replaces the one at its path.
     pub(super) fn insert_share(&mut self, share: ShareRule) {
-        let fingerprint = self.key.hash_path(&share.path);
         if share.directory_names {
-            self.unnamed_directories.remove(&fingerprint);
+            for fingerprint in self.list_path_hashes(&share.path) {
+                self.unnamed_directories.remove(&fingerprint);
+            }
         } else if !share.is_file {
-            self.unnamed_directories.insert(fingerprint);
+            self.unnamed_directories.insert(self.key.hash_path(&share.path));
         }
-        self.withdrawn_paths.remove(&fingerprint);
+        self.set_withdrawn(&share.path, false);
         self.share_paths.insert(share.path.clone());
         self.shares.insert(share.path.clone().into(), share);
     }
@@ -220,11 +237,12 @@ impl Rules {
     }
 
     pub(super) fn set_withdrawn(&mut self, path: &Path, is_withdrawn: bool) {
-        let fingerprint = self.key.hash_path(path);
         if is_withdrawn {
-            self.withdrawn_paths.insert(fingerprint);
+            self.withdrawn_paths.insert(self.key.hash_path(path));
         } else {
-            self.withdrawn_paths.remove(&fingerprint);
+            for fingerprint in self.list_path_hashes(path) {
+                self.withdrawn_paths.remove(&fingerprint);
+            }
         }
     }
 }

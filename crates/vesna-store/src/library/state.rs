@@ -12,6 +12,9 @@ use crate::{PublisherKey, Table};
 /// The key of all keyed hashes in the other tables.
 pub const KEY: Table<(), HashKey> = Table::new("library_key");
 
+/// The keys of the other libraries whose restrictions a restore has added to the same tables.
+pub const FORMER_KEYS: Table<HashKey, ()> = Table::new("former_library_keys");
+
 /// The shares, by [`ShareRule::id`].
 pub const SHARES: Table<u32, ShareRule> = Table::new("shares");
 
@@ -47,8 +50,13 @@ pub const PUBLICATIONS: Table<(), Vec<Publication>> = Table::new("publications")
 pub const ACCEPTED_VALUES: Table<KeyedHash, Vec<KeyedHash>> = Table::new("accepted_values");
 
 /// The tables of a backup. They name no file and offer none, so a restore undoes no withdrawal.
-pub const BACKUP_TABLES: [&str; 4] =
-    [KEY.name(), WITHDRAWN_PATHS.name(), EXCLUSIONS.name(), UNNAMED_DIRECTORIES.name()];
+pub const BACKUP_TABLES: [&str; 5] = [
+    KEY.name(),
+    FORMER_KEYS.name(),
+    WITHDRAWN_PATHS.name(),
+    EXCLUSIONS.name(),
+    UNNAMED_DIRECTORIES.name(),
+];
 
 /// A shared directory or file, and its options.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +184,23 @@ pub struct Exclusion {
 }
 
 impl Exclusion {
+    /// Returns the exclusion that restricts whatever `self` or `other` does.
+    pub(super) fn merge(mut self, other: &Self) -> Self {
+        self.paths.extend(&other.paths);
+        self.paths.sort_unstable();
+        self.paths.dedup();
+        Self {
+            paths: self.paths,
+            is_replaced: self.is_replaced || other.is_replaced,
+            size: self.size.or(other.size),
+            is_kept_listed: self.is_kept_listed && other.is_kept_listed,
+            successor: self.successor.or(other.successor),
+            is_kept_without_successor: self.is_kept_without_successor
+                && other.is_kept_without_successor,
+            serial: self.serial.max(other.serial),
+        }
+    }
+
     /// Returns whether a command on a directory skips the content, and its copies are not offered.
     pub(super) fn covers_copies(&self) -> bool {
         self.is_replaced || !self.paths.is_empty()

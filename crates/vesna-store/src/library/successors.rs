@@ -34,9 +34,11 @@ impl Library {
             changed_hashes = None;
         }
         index.revision = revision;
-        let key = self.get_rules().key;
+        let rules = self.get_rules();
         let record_hash = |hash: ContentHash| {
-            index.hashes.entry(key.hash_content(&hash)).and_modify(|found| *found = Some(hash));
+            for key in rules.iter_keys() {
+                index.hashes.entry(key.hash_content(&hash)).and_modify(|found| *found = Some(hash));
+            }
         };
         match changed_hashes {
             Some(hashes) => hashes.into_iter().for_each(record_hash),

@@ -1,5 +1,6 @@
 //! Exporting and importing an identity.
 
+mod both_orders;
 mod catch_up;
 #[cfg(target_os = "linux")]
 mod crash_points;

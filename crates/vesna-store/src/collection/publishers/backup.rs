@@ -29,14 +29,18 @@ impl PublisherBackup {
         Some(SigningKey::from_seed(self.0.as_ref()?.own_seed.as_ref()?).public_key())
     }
 
-    /// Merges `current`, a state of the same identity. The newer list of known publishers prevails.
-    ///
-    /// This key is erased if `is_revoked` holds for it. That of `current` prevails if this has none,
-    /// or if it is this key, a successor, or the target of a newer redirect of a common predecessor.
-    pub fn merge(&mut self, current: &Self, is_revoked: impl Fn(PublisherKey) -> bool) {
+    /// Erases the own key if `is_revoked` holds for it.
+    pub fn erase_revoked_key(&mut self, is_revoked: impl Fn(PublisherKey) -> bool) {
         if self.get_own_key().is_some_and(is_revoked) {
             self.0.iter_mut().for_each(Document::erase_key);
         }
+    }
+
+    /// Merges `current`, a state of the same identity. The newer list of known publishers prevails.
+    ///
+    /// The key of `current` prevails if this has none, or if it is this key, a successor, or the
+    /// target of a newer redirect of a common predecessor.
+    pub fn merge(&mut self, current: &Self) {
         let Some(other) = &current.0 else { return };
         let own_key = self.get_own_key();
         let Some(own) = &mut self.0 else {
@@ -54,6 +58,7 @@ impl PublisherBackup {
             if own.own_seed == other.own_seed {
                 merged.last_serial = own.last_serial.max(other.last_serial);
                 merged.backup_key = own_key;
+                merged.is_exported |= own.is_exported;
             }
             *own = merged;
         }

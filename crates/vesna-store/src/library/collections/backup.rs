@@ -77,10 +77,23 @@ impl CollectionBackup {
         }
         let snapshot = reader.read_tables(&[RECORDS.name()])?;
         let records = snapshot.load_rows(RECORDS)?.into_iter().map(|(_, record)| record);
+        Ok(Self::select_records(records, hashes))
+    }
+
+    /// Returns the collections of `backups` that have an edition among `hashes`. Of two versions of a
+    /// collection, that of the second backup prevails.
+    pub(crate) fn merge(backups: [Self; 2], hashes: &HashSet<ContentHash>) -> Self {
+        Self::select_records(backups.into_iter().flat_map(|backup| backup.0), hashes)
+    }
+
+    fn select_records(
+        records: impl Iterator<Item = Record>,
+        hashes: &HashSet<ContentHash>,
+    ) -> Self {
         let is_selected = |record: &Record| {
             record.path.is_some() && record.iter_editions().any(|it| hashes.contains(&it.file.hash))
         };
-        Ok(Self(records.filter(is_selected).collect()))
+        Self(records.filter(is_selected).collect())
     }
 
     /// Reads the editions of the user's catalogs.
