@@ -49,7 +49,7 @@ pub use self::reader::StateReader;
 pub use self::replacement::{Replacement, finish_replacement};
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::temporary::create_recorded_file;
-pub(crate) use self::wipe::delete_state;
+pub(crate) use self::wipe::{check_not_wiped, delete_state};
 pub use self::wipe::{destroy_keys, list_unreachable_paths, may_have_only_copies, wipe};
 pub use self::wipe_markers::{WipeMarkers, has_unrecorded_downloads, list_covered_directories};
 use crate::atomic_file::{WriteMode, write_file};

@@ -13,8 +13,8 @@ use crate::content_file::PLAINTEXT_EXTENSION;
 use crate::directory::staging::{CONTENT_DIRECTORIES, STAGED, STAGING, resolve_interrupted};
 use crate::directory::{
     COPIED_DOCUMENTS, DAMAGED_STATE, DataDirectory, IRREPLACEABLE, PARTIAL_DIRECTORY, PASSPHRASE,
-    STATE, TREE_DIRECTORY, build_label, check_passphrase, has_outdated_master_key, has_passphrase,
-    list_content_files, list_files, lock_passphrase, parse_file_stem, read_file,
+    STATE, TREE_DIRECTORY, build_label, check_not_wiped, check_passphrase, has_outdated_master_key,
+    has_passphrase, list_content_files, list_files, lock_passphrase, parse_file_stem, read_file,
 };
 use crate::error::{IoResultExt, is_damage};
 use crate::file_format::{Format, HEADER_LEN};
@@ -66,7 +66,8 @@ fn replace_master_key(source: &DataDirectory, passphrase: &str) -> Result<(), Er
     let result = stage_copy(source, passphrase);
     // Windows cannot replace a file that SQLite has open.
     source.lock_database().close();
-    resolve_interrupted(path).and(result)
+    let result = resolve_interrupted(path).and(result);
+    check_not_wiped(path).and(result)
 }
 
 /// Fails if the disk of the subdirectory `name` is absent, since its files would stay plaintext.
@@ -82,6 +83,7 @@ fn check_disk_mounted(directory: &DataDirectory, name: &str) -> Result<(), Error
 
 pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
     let target = DataDirectory::create(&source.get_file_path(STAGING), Some(passphrase))?;
+    check_not_wiped(source.path())?;
     for path in list_files(source.path())? {
         copy_record_file(&path, source.cipher(), &target)?;
     }
@@ -106,6 +108,7 @@ pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(),
     }
     let (staging_path, staged_path) = (target.path().to_owned(), source.get_file_path(STAGED));
     drop(target);
+    check_not_wiped(source.path())?;
     fs::rename(&staging_path, &staged_path)
         .and_then(|()| platform::sync_parent(&staged_path))
         .add_context("rename", &staging_path)
@@ -165,6 +168,8 @@ fn seal_batches(
 /// so the database supplies the hashes. A tree that it does not name is computed again.
 fn copy_content_files(source: &DataDirectory, target: &DataDirectory) -> Result<(), Error> {
     let copy_file = |path: &Path, subdirectory, hash: &ContentHash| {
+        // A wipe waits for the directory's lock before it deletes the files.
+        check_not_wiped(source.path())?;
         copy_content_file(path, source.cipher(), subdirectory, hash, target)
             .add_context("encrypt", path)
     };

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
 use super::{
-    DataDirectory, PASSPHRASE, build_file_path, build_marker_path, has_unfinished_replacement,
-    read_file, replace_file_with,
+    DataDirectory, PASSPHRASE, build_file_path, build_marker_path, check_not_wiped,
+    has_unfinished_replacement, read_file, replace_file_with,
 };
 use crate::atomic_file::overwrite_file;
 use crate::cipher::Cipher;
@@ -91,7 +91,8 @@ pub fn change_passphrase(path: &Path, current: &str, new: &str) -> Result<(), Er
     (platform::build_private_options().open(&marker_path))
         .and_then(|_| platform::sync_parent(&marker_path))
         .add_context("create", &marker_path)?;
-    save_master_key(path, &cipher, new)
+    let result = save_master_key(path, &cipher, new);
+    check_not_wiped(path).and(result)
 }
 
 /// Returns whether an earlier passphrase of `directory` has protected its present master key.

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use super::lock::LockFile;
 use super::staging::{self, STAGED, STAGING};
 use super::{
-    DataDirectory, WipeMarkers, build_file_path, claim_empty_directory, has_passphrase,
-    has_unfinished_replacement, is_initialized, lock_passphrase,
+    DataDirectory, WipeMarkers, build_file_path, check_not_wiped, claim_empty_directory,
+    has_passphrase, has_unfinished_replacement, is_initialized, lock_passphrase,
 };
 use crate::cipher::Cipher;
 use crate::error::IoResultExt;
@@ -38,6 +38,7 @@ impl Replacement {
         let mut replacement = Self { current, staged: None };
         let staged = DataDirectory::create(&build_file_path(&path, STAGING), Some(passphrase))?;
         WipeMarkers::read(&path).save(replacement.staged.insert(staged))?;
+        check_not_wiped(&path)?;
         Ok(replacement)
     }
 
@@ -66,16 +67,15 @@ impl Replacement {
         // Windows cannot rename a directory with an open file.
         self.staged = None;
         let path = self.current.path();
-        if self.current.has_wipe_mark() {
-            return Err(Error::NotInitialized { path: path.to_owned() });
-        }
+        check_not_wiped(path)?;
         // A concurrent change of the passphrase would write the replaced master key over the new one.
         let _lock_file = has_passphrase(path).then(|| lock_passphrase(path)).transpose()?;
         let [staging, staged] = [STAGING, STAGED].map(|name| build_file_path(path, name));
         fs::rename(&staging, &staged)
             .and_then(|()| platform::sync_parent(&staged))
             .add_context("rename", &staging)?;
-        staging::resolve_interrupted(path)
+        let result = staging::resolve_interrupted(path);
+        check_not_wiped(path).and(result)
     }
 }
 

@@ -44,6 +44,15 @@ pub fn destroy_keys(path: &Path) -> Result<(), Error> {
     results.fold(mark_result, Result::and)
 }
 
+/// Fails if a wipe of `path` has begun, and then overwrites the keys again. Whoever writes or moves a
+/// master key calls it afterwards, since that wipe may have listed the files before.
+pub(crate) fn check_not_wiped(path: &Path) -> Result<(), Error> {
+    if !lock::has_wipe_mark(path) {
+        return Ok(());
+    }
+    destroy_keys(path).and(Err(Error::NotInitialized { path: path.to_owned() }))
+}
+
 /// Overwrites and deletes the identity, friends, keys and index of a stopped node, and deletes its
 /// partial downloads and its mirror.
 ///

@@ -4,7 +4,6 @@
 //! other writer, such as one that appends in steps or runs on another machine.
 
 use std::collections::HashMap;
-use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -22,12 +21,15 @@ pub(super) fn compute_settling_time(stat: FileStat) -> Duration {
     duration.min(MAX_SETTLING_TIME).saturating_sub(modified_at.elapsed().unwrap_or_default())
 }
 
-/// The descriptors that were open for writing at one time, as links in `/proc`, by file name.
+/// The device and the inode of a file.
+type FileId = (u32, u32, u64);
+
+/// The descriptors that were open for writing at one time, as links in `/proc`, by their files.
 ///
 /// A link's target is a path in the writer's mount namespace. In a container or below a bind mount,
-/// the same file has another path, and the same path may be another file. So the inode decides.
+/// the same file has another path and another name, and the same path may be another file.
 #[derive(Default)]
-pub(super) struct WriteDescriptors(HashMap<OsString, Vec<PathBuf>>);
+pub(super) struct WriteDescriptors(HashMap<FileId, Vec<PathBuf>>);
 
 impl WriteDescriptors {
     pub(super) fn list_all() -> Self {
@@ -39,8 +41,8 @@ impl WriteDescriptors {
                 // The permissions of the link itself are the mode in which the file is open.
                 .filter(|link| link.metadata().is_ok_and(|data| !data.permissions().readonly()));
             for link in links.map(|link| link.path()) {
-                if let Some(name) = link.read_link().ok().as_deref().and_then(Path::file_name) {
-                    descriptors.0.entry(name.into()).or_default().push(link);
+                if let Some(id) = read_file_id(&link) {
+                    descriptors.0.entry(id).or_default().push(link);
                 }
             }
         }
@@ -49,26 +51,36 @@ impl WriteDescriptors {
 
     /// Returns whether one of the descriptors is still open on the file at `path`.
     pub(super) fn contains_file(&self, path: &Path) -> bool {
-        let links = path.file_name().and_then(|name| self.0.get(name));
-        links.into_iter().flatten().any(|link| may_be_same_file(link, path))
+        let found = read_file_id(path).and_then(|id| self.0.get_key_value(&id));
+        found.is_some_and(|(id, links)| links.iter().any(|link| read_file_id(link) == Some(*id)))
     }
 }
 
-/// Returns false if `link` and `path` lead to different inodes, or if one of them is gone.
 #[cfg(target_os = "linux")]
-fn may_be_same_file(link: &Path, path: &Path) -> bool {
+fn read_file_id(path: &Path) -> Option<FileId> {
     use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-    // `link` may lead to a file system whose server does not answer, so only the cache is read.
-    let read_id = |path| {
-        statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)
-            .map(|stat| (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino))
-    };
-    (read_id(link).and_then(|id| Ok(id == read_id(path)?)))
-        .unwrap_or_else(|error| error != rustix::io::Errno::NOENT)
+    // `path` may lead to a file system whose server does not answer, so only the cache is read.
+    let stat = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+    Some((stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn may_be_same_file(_link: &Path, _path: &Path) -> bool {
-    false
+fn read_file_id(_path: &Path) -> Option<FileId> {
+    None
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writer_is_found_under_another_name_of_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [written_path, shared_path] =
+            ["out.mp3", "talk.mp3"].map(|it| directory.path().join(it));
+        let _file = std::fs::File::create(&written_path).unwrap();
+        std::fs::hard_link(&written_path, &shared_path).unwrap();
+        assert!(WriteDescriptors::list_all().contains_file(&shared_path));
+    }
 }

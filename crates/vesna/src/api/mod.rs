@@ -23,6 +23,7 @@ mod friends;
 mod gateway;
 mod guard;
 mod handler;
+mod handover;
 mod login;
 mod mirror;
 mod playback;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::extract::DefaultBodyLimit;
 use axum::{Router, middleware};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use vesna_node::{Handle, Node};
 
 use super::admission::admit_request;
@@ -24,6 +24,7 @@ use super::error::convert_rejection;
 use super::gateway::Gateway;
 use super::guard::{Guard, guard_request};
 use super::handler::AppState;
+use super::handover::{self, Target};
 use super::router::build_router;
 use super::startup::Startup;
 use crate::run_files::lock_data_directory;
@@ -51,6 +52,9 @@ pub(crate) struct Server {
     listener: TcpListener,
     guard: Arc<Guard>,
     data_directory: PathBuf,
+    /// The connections that have arrived between two nodes, and the router that answers them.
+    handover_connections: Mutex<Connections>,
+    handover_target: watch::Sender<Target>,
     // Dropped in this order, so that the next run's endpoint file is never removed.
     _endpoint_file: EndpointFile,
     _registration: File,
@@ -77,6 +81,8 @@ impl Server {
             listener,
             guard,
             data_directory: data_directory.to_owned(),
+            handover_connections: Mutex::default(),
+            handover_target: watch::Sender::default(),
             _endpoint_file: endpoint_file,
             _registration: registration,
             _lock: lock,
@@ -95,20 +101,28 @@ impl Server {
             restart_error: Mutex::default(),
             guard: Arc::clone(&self.guard),
         });
-        let router = build_router(Arc::clone(&state));
+        let router = self.wrap_router(build_router(Arc::clone(&state)));
+        self.handover_target.send_replace(Target::RunningNode(router.clone()));
+        let mut connections = Connections::default();
         let end = state.wait_unless_wiped(state.node.wait_until_stopped());
         let result = tokio::select! {
-            result = self.accept_until(router, end) => result,
+            result = self.accept_until(&mut connections, &router, end) => result,
             never = serve_devices(&state) => never,
         };
+        self.handover_target.send_replace(Target::StoppedNode(router));
         state.devices.close_listeners().await;
-        let mut connections = result?;
+        result?;
         // The request that has stopped the node may still be working on its directory.
-        drop(state.wait_unless_wiped(state.data_directory.lock()).await);
+        let end = state.wait_unless_wiped(state.data_directory.lock());
+        let mut handover_connections = self.handover_connections.lock().await;
+        let router = handover::build_router(self.handover_target.subscribe());
+        self.accept_until(&mut handover_connections, &router, end).await?;
+        self.handover_target.send_replace(Target::None);
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;
         drop(connections);
         // A wipe that has begun meanwhile stops the successor itself.
         if state.wait_unless_wiped(async {}).await.is_none() {
+            let _ = tokio::time::timeout(DRAIN_TIMEOUT, handover_connections.close_all()).await;
             return Ok(ServeOutcome::Wiped);
         }
         if let Some(error) = state.restart_error.lock().await.take() {
@@ -121,29 +135,38 @@ impl Server {
     /// Serves the page until a request has started the node, or has asked for a shutdown.
     pub(crate) async fn serve_startup(&self) -> io::Result<Option<Node>> {
         let startup = Startup::new(self.data_directory.clone());
-        let router = Arc::clone(&startup).build_router();
-        let mut connections = self.accept_until(router, startup.end.notified()).await?;
+        let router = self.wrap_router(Arc::clone(&startup).build_router());
+        let mut connections = Connections::default();
+        self.accept_until(&mut connections, &router, startup.end.notified()).await?;
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;
         Ok(startup.node.lock().await.take())
     }
 
-    /// Serves `router` and the page behind the guard until `end` resolves, and returns the open connections.
-    async fn accept_until(&self, router: Router, end: impl Future) -> io::Result<Connections> {
-        let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
-        let router = router
+    /// Returns `router` and the page behind the guard.
+    fn wrap_router(&self, router: Router) -> Router {
+        router
             .merge(super::login::build_router(Arc::clone(&self.guard), self.data_directory.clone()))
             .merge(super::proof::build_router(self.guard.proof_key()))
             .merge(crate::web::build_router())
             .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
             .layer(middleware::map_response(convert_rejection))
             .layer(middleware::from_fn(admit_request))
-            .layer(middleware::from_fn_with_state(Arc::clone(&self.guard), guard_request));
-        let mut connections = Connections::default();
+            .layer(middleware::from_fn_with_state(Arc::clone(&self.guard), guard_request))
+    }
+
+    /// Serves each new connection with `router` until `end` resolves, and adds it to `connections`.
+    async fn accept_until(
+        &self,
+        connections: &mut Connections,
+        router: &Router,
+        end: impl Future,
+    ) -> io::Result<()> {
+        let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
         tokio::select! {
-            _ = connections.accept_all(&listener, &router) => {}
+            _ = connections.accept_all(&listener, router) => {}
             _ = end => {}
         }
-        Ok(connections)
+        Ok(())
     }
 }
 

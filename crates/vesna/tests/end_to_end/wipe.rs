@@ -236,6 +236,55 @@ fn wipe_during_the_start_of_an_encrypted_node_fails_without_the_passphrase() {
     assert_eq!(list_saved_names(&node), ["a.mp3"]);
 }
 
+/// Runs `test` while a restore has stopped the encrypted node and rewrites its directory. The restore
+/// waits for the lock that `test` gets. Returns the node, and the result of the restore.
+fn run_during_rewrite(test: impl FnOnce(&TestNode, fs::File)) -> (TestNode, anyhow::Result<()>) {
+    let mut node = export_to_new_home(&TestNode::start());
+    import_and_run(&mut node);
+    node.expect_success(&["status"]);
+    let lock_file = fs::File::create(node.resolve_path("data/passphrase.lock.vesna")).unwrap();
+    lock_file.lock().unwrap();
+    let result = thread::scope(|scope| {
+        let restore = scope.spawn(|| restore_from_page(&node, &node, json!({})));
+        wait_until(|| node.resolve_path("data/staging.vesna/identity.vesna").exists());
+        test(&node, lock_file);
+        restore.join().unwrap()
+    });
+    (node, result)
+}
+
+#[test]
+fn page_wipe_overwrites_the_keys_while_a_request_rewrites_the_directory() {
+    let (mut node, result) = run_during_rewrite(|node, lock_file| {
+        let (client, request) = (connect_client(node), json!({ "delete_downloads": false }));
+        let wipe = thread::spawn(move || client.post::<serde_json::Value>("wipe", &request));
+        for path in ["data/passphrase.vesna", "data/staging.vesna/passphrase.vesna"] {
+            let is_erased = |content: Vec<u8>| content.iter().all(|&byte| byte == 0);
+            wait_until(|| fs::read(node.resolve_path(path)).map_or(true, is_erased));
+        }
+        drop(lock_file);
+        wipe.join().unwrap().unwrap();
+    });
+    assert!(result.is_err());
+    node.wait_for_exit();
+    assert!(!node.resolve_path("data").exists());
+}
+
+#[test]
+fn request_during_a_rewrite_of_the_directory_waits_for_the_next_node() {
+    let (_node, result) = run_during_rewrite(|node, lock_file| {
+        let client = connect_client(node);
+        // A path with a parameter shows that the request is routed only once.
+        let request = thread::spawn(move || client.get::<serde_json::Value>("downloads/7"));
+        thread::sleep(std::time::Duration::from_millis(500));
+        assert!(!request.is_finished());
+        drop(lock_file);
+        let error = request.join().unwrap().unwrap_err().to_string();
+        assert!(error.contains("no download"), "{error}");
+    });
+    result.unwrap();
+}
+
 #[test]
 fn wipe_outlasts_one_interruption_and_its_terminal() {
     // The wipe waits at this pipe, after it has destroyed the keys.
