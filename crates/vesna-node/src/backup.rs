@@ -298,6 +298,8 @@ impl OpenedBackup {
         backup.has_all_downloads = is_own && !replaced.has_skipped_rows();
         if !backup.has_all_downloads || vesna_store::has_unrecorded_downloads(replaced.path()) {
             downloads.tombstones.append(&mut backup.downloads.tombstones);
+        } else {
+            downloads.add_found_tombstones(std::mem::take(&mut backup.downloads));
         }
         backup.downloads = downloads;
         Ok(())

@@ -41,6 +41,9 @@ pub struct MirrorState {
     pub(super) removal: RemovalState,
     /// Keyed hashes of the files that the user has purged.
     purged: BTreeSet<ContentHash>,
+    /// The purges of other states, each under its own secret, which a restore has merged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_purges: Vec<([u8; 32], BTreeSet<ContentHash>)>,
 }
 
 impl MirrorState {
@@ -50,16 +53,28 @@ impl MirrorState {
 
     /// Returns the part that outlasts the mirror's copies: its purges, if there are any.
     pub fn extract_purges(&self) -> Option<Self> {
-        let purged = Some(self.purged.clone()).filter(|purged| !purged.is_empty())?;
-        Some(Self { secret: self.secret, purged, ..Self::default() })
+        (!self.purged.is_empty() || !self.former_purges.is_empty()).then(|| Self {
+            secret: self.secret,
+            purged: self.purged.clone(),
+            former_purges: self.former_purges.clone(),
+            ..Self::default()
+        })
     }
 
-    /// Returns this state with the `purges` that [`Self::extract_purges`] has returned.
-    pub fn merge_purges(mut self, purges: Self) -> Self {
+    /// Returns this state with the `purges` that [`Self::extract_purges`] has returned. If those have
+    /// another secret, only the purges of this state stay.
+    pub fn merge_purges(mut self, mut purges: Self) -> Self {
         if self.secret != purges.secret {
-            return purges;
+            std::mem::swap(&mut self, &mut purges);
         }
-        self.purged.extend(purges.purged);
+        purges.former_purges.push((purges.secret, purges.purged));
+        for (secret, purged) in purges.former_purges.into_iter().filter(|set| !set.1.is_empty()) {
+            match self.former_purges.iter_mut().find(|set| set.0 == secret) {
+                _ if secret == self.secret => self.purged.extend(purged),
+                Some((_, own)) => own.extend(purged),
+                None => self.former_purges.push((secret, purged)),
+            }
+        }
         self
     }
 
@@ -69,19 +84,23 @@ impl MirrorState {
     }
 
     pub(super) fn is_purged(&self, hash: &ContentHash) -> bool {
-        !self.purged.is_empty() && self.purged.contains(&self.compute_purge_key(hash))
+        let has_hash = |secret, purged: &BTreeSet<ContentHash>| {
+            !purged.is_empty() && purged.contains(&compute_purge_key(secret, hash))
+        };
+        has_hash(&self.secret, &self.purged)
+            || self.former_purges.iter().any(|(secret, purged)| has_hash(secret, purged))
     }
 
     pub(super) fn record_purges(&mut self, hashes: &[ContentHash]) {
         for hash in hashes {
-            self.purged.insert(self.compute_purge_key(hash));
+            self.purged.insert(compute_purge_key(&self.secret, hash));
             self.omissions.files.remove(&hash.into());
         }
     }
+}
 
-    fn compute_purge_key(&self, hash: &ContentHash) -> ContentHash {
-        ContentHash(blake3::keyed_hash(&self.secret, &hash.0).into())
-    }
+fn compute_purge_key(secret: &[u8; 32], hash: &ContentHash) -> ContentHash {
+    ContentHash(blake3::keyed_hash(secret, &hash.0).into())
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,3 +123,25 @@ pub(super) struct Rename(
     #[serde(default)] pub(super) u64,
     #[serde(default)] pub(super) Option<ContentHash>,
 );
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn purges_under_two_secrets_survive_merges_in_either_order() {
+        let hashes = [1, 2].map(|byte| ContentHash([byte; 32]));
+        let states = hashes.map(|hash| {
+            let mut state = MirrorState::new(hash.0);
+            state.record_purges(&[hash]);
+            state
+        });
+        for (first, second) in [(0, 1), (1, 0)] {
+            let merged = states[first].clone().merge_purges(states[second].clone());
+            let stored = merged.extract_purges().unwrap();
+            assert!(hashes.iter().all(|hash| stored.is_purged(hash)));
+            assert!(!stored.is_purged(&ContentHash([3; 32])));
+            assert_eq!(merged.clone().merge_purges(stored), merged);
+        }
+    }
+}

@@ -92,6 +92,19 @@ impl DownloadInventory {
         Ok(Self { tombstones, ..Self::default() })
     }
 
+    /// Adds those of the tombstones of `backup` whose files are on disk without a record. This
+    /// inventory may be the older one, and a download that was deleted leaves nothing in it.
+    pub fn add_found_tombstones(&mut self, backup: Self) {
+        let paths: HashSet<&Path> = (self.files.iter())
+            .map(|file| file.record.canonical_path.as_deref().unwrap_or(&file.path))
+            .collect();
+        let tombstones = backup.tombstones.iter().map(|(tombstone, _)| tombstone);
+        let files = find_files(tombstones, |path| paths.contains(path), || false);
+        let found: HashSet<_> = files.into_iter().flat_map(|file| file.tombstones).collect();
+        let rows = backup.tombstones.iter().filter(|(tombstone, _)| found.contains(tombstone));
+        self.tombstones.extend(rows.cloned());
+    }
+
     /// Adds the changes that store the records and the tombstones in `directory`.
     pub fn add_changes(&self, directory: &DataDirectory, changes: &mut Changeset) {
         for InventoryFile { path, record } in &self.files {

@@ -37,6 +37,8 @@ const PARSED_FORMATS: &[Format] = &[
 /// The formats without a parser in which cameras, recorders and editors store a location or an
 /// author unasked.
 const UNPARSED_FORMATS: &[Format] = &[
+    // A backup or a key file. Whoever gets it can guess its passphrase offline.
+    (0, b"vesna-A", "Vesna backup"),
     (0, b"\xff\xd8\xff", "JPEG"),
     (0, b"\x89PNG", "PNG"),
     (0, b"II*\0", "TIFF"),

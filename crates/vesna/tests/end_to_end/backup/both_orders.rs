@@ -250,3 +250,31 @@ fn restore_keeps_the_catalog_that_the_mirror_has_followed_last() {
         assert_eq!(status["catalog"]["title"], "Later", "{side:?}");
     }
 }
+
+#[test]
+fn wipe_after_a_restore_deletes_the_downloads_of_either_side() {
+    for side in SIDES {
+        let [mut node, holder] = start_line();
+        let download_file = |node: &TestNode, name: &str| {
+            let hash = holder.share_file(name, name.as_bytes());
+            node.expect_success(&["get", &hash, "--output", &format!("saved/{name}")]);
+        };
+        node.write_file("saved/own.mp3", b"own");
+        download_file(&node, "earlier.mp3");
+        restore_across_change(&mut node, side, |node| {
+            node.wait_for_friends();
+            download_file(node, "later.mp3");
+        });
+        node.expect_success(&["wipe", "--yes", "--downloads"]);
+        assert_eq!(fs::read_dir(node.resolve_path("saved")).unwrap().count(), 1, "{side:?}");
+    }
+}
+
+#[test]
+fn backup_in_a_share_of_all_files_is_not_offered() {
+    let node = TestNode::start();
+    node.write_file("radio/notes.txt", b"notes");
+    node.write_file("radio/backup.bin", &export_to_new_home(&node).read_file("backup"));
+    let acceptance = node.query_json(&["share", "add", "radio", "--all-files"]).pop().unwrap();
+    assert_eq!(acceptance["indexed_file_count"], 1, "{acceptance}");
+}
