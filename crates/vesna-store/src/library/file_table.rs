@@ -356,6 +356,16 @@ impl FileTable {
             .max_by_key(|row| (row.covers_copies(), row.is_withdrawal(), !row.is_kept_listed))
     }
 
+    /// Returns the one exclusion that can replace the rows of `hash` under every key.
+    pub(super) fn merge_exclusion_rows(&self, hash: &ContentHash) -> Option<Exclusion> {
+        if self.exclusions.is_empty() {
+            return None;
+        }
+        let mut rows = self.iter_exclusion_rows(hash);
+        let first = rows.next()?.clone();
+        Some(rows.fold(first, Exclusion::merge))
+    }
+
     fn iter_exclusion_rows(&self, hash: &ContentHash) -> impl Iterator<Item = &Exclusion> {
         let hash = *hash;
         self.rules.iter_keys().filter_map(move |key| self.exclusions.get(&key.hash_content(&hash)))

@@ -180,7 +180,7 @@ impl Transaction<'_> {
     pub(super) fn find_exclusion(&self, hash: &ContentHash) -> Option<Exclusion> {
         match self.exclusions.get(hash) {
             Some(exclusion) => exclusion.clone(),
-            None => self.library.table.read().find_exclusion(hash).cloned(),
+            None => self.library.table.read().merge_exclusion_rows(hash),
         }
     }
 
@@ -314,6 +314,9 @@ impl Transaction<'_> {
                 changes.set(ENTRIES, &EntryPath(PathBuf::from(&**path)), entry.as_ref());
             }
             for (hash, exclusion) in exclusions.by_ref().take(batch_len) {
+                for key in &self.rules.former_keys {
+                    changes.delete(EXCLUSIONS, &key.hash_content(hash));
+                }
                 changes.set(EXCLUSIONS, &self.rules.key.hash_content(hash), exclusion.as_ref());
             }
             for (key, known_path) in known_paths.by_ref().take(batch_len) {
