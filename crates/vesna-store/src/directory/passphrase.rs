@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
 use super::{
-    DataDirectory, PASSPHRASE, build_file_path, build_marker_path, check_not_wiped,
-    has_unfinished_replacement, read_file, replace_file_with,
+    DataDirectory, PASSPHRASE, build_file_path, build_marker_path, has_unfinished_replacement,
+    read_file, replace_file_with,
 };
 use crate::atomic_file::overwrite_file;
 use crate::cipher::Cipher;
@@ -92,7 +92,14 @@ pub fn change_passphrase(path: &Path, current: &str, new: &str) -> Result<(), Er
         .and_then(|_| platform::sync_parent(&marker_path))
         .add_context("create", &marker_path)?;
     let result = save_master_key(path, &cipher, new);
-    check_not_wiped(path).and(result)
+    // A wipe that has begun meanwhile may have overwritten only the former files.
+    if super::lock::has_wipe_mark(path) {
+        for name in [PASSPHRASE, PASSPHRASE_COPY] {
+            let _ = replace_key_file(path, name, || Ok(()));
+        }
+        return Err(Error::NotInitialized { path: path.to_owned() });
+    }
+    result
 }
 
 /// Returns whether an earlier passphrase of `directory` has protected its present master key.
