@@ -6,7 +6,15 @@
 
 **Cause.** Probes paused for 30 s, and the estimate grows slowly without them. The receiver also kept its low estimate, and so delayed its acknowledgments until the sender's window was full.
 
-**Fix.** The pause ends once the estimate has grown by 40%. With half of the smallest window unacknowledged, an acknowledgment waits at most 100 ms. In virtual time, the rate returns after 6 s from 128 kbit/s, and after 14 s from 64. On real nodes it took 15 s instead of 37 for a holder, and 7 instead of 14 for a downloader, in two runs each.
+**Fix.** The pause ends once the estimate has grown by 15%. With half of the smallest window unacknowledged, an acknowledgment waits at most 100 ms.
+
+| The pause ends | Recovery of a holder / a downloader, s | Verified on a line that stays at 64 / 128 kbit/s, % |
+| --- | --- | --- |
+| After 30 s | 37 / 14 | not measured again |
+| At 40% of growth | 15 / 7 | 55 to 68 / 73 to 75 |
+| **At 15%** | 9 / 5 | 51 to 72 / 62 to 75 |
+
+These are three real nodes, with two runs in each role, and 60 s with the search.
 
 **Cost.** A node on a slow uplink acknowledges a fast download up to ten times a second.
 

@@ -138,8 +138,8 @@ pub enum ConnectionProblem {
     )]
     OneWay,
     #[error(
-        "the link looks filtered: it came up and froze within seconds, three times in a row; a very \
-         bad line does that too; try a proxy or obfs4 with `vesna proxy set`, or another network"
+        "the link looks filtered: it came up and froze or was reset within seconds, three times in a \
+         row; a very bad line does that too; try a proxy or obfs4 with `vesna proxy set`, or another network"
     )]
     Filtered,
     #[error(

@@ -1,4 +1,4 @@
-//! Recognizes a filter that passes the start of each connection and drops the rest.
+//! Recognizes a filter that passes the start of each connection and drops the rest, or resets it.
 //!
 //! An outage ends one connection, and the dials that follow fail too. A crash ends several, but each
 //! with another process. So only a series of connections to one process counts.
@@ -40,9 +40,9 @@ impl FreezeSeries {
     }
 
     /// Records a connection that has ended without the friend's notice. If the friend's timeout came
-    /// first, this end has been waiting for less than [`LINK_TIMEOUT`].
-    pub(super) fn record_loss(&mut self, now: Instant, last_ack_time: Instant) {
-        if now >= last_ack_time + LINK_TIMEOUT / 2 && !self.is_stable(last_ack_time) {
+    /// first, this end has been waiting for less than [`LINK_TIMEOUT`]. `is_reset` says that TCP has ended it.
+    pub(super) fn record_loss(&mut self, now: Instant, last_ack_time: Instant, is_reset: bool) {
+        if (is_reset || now >= last_ack_time + LINK_TIMEOUT / 2) && !self.is_stable(last_ack_time) {
             self.record_freeze(now);
         }
     }

@@ -173,7 +173,10 @@ impl Peer {
         let Some(connection) = self.connection.take() else { return };
         tracing::debug!(%reason, "link down");
         match reason {
-            OfflineReason::NoReply => self.freezes.record_loss(now, connection.get_last_ack_time()),
+            OfflineReason::NoReply => {
+                let is_reset = connection.session.carrier.is_closed();
+                self.freezes.record_loss(now, connection.get_last_ack_time(), is_reset);
+            }
             _ => self.freezes = FreezeSeries::new(now),
         }
         self.record_traffic(&connection.session);

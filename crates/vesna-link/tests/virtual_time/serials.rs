@@ -179,6 +179,7 @@ fn copy_is_noticed_after_the_clock_of_the_original_was_corrected() {
         network.add_friend(2, record);
         network.run_for(if is_online { 0.0 } else { 5.0 });
         network.nodes[1].is_running = true;
+        (0..2).for_each(|node| network.correct_clock(node));
         let is_noticed = detect_returning_instance(&mut network, ends[0]);
         assert!(is_noticed, "friend_hours {friend_hours}, is_online {is_online}");
     }
@@ -199,6 +200,8 @@ fn old_disk_connects_after_many_starts_with_a_wrong_clock_and_its_dials_are_void
                 assert_connected(&mut network, ends);
             }
         }
+        // The true time includes the real time that this test has taken.
+        network.correct_clock(0);
         network.get_friend(ends[1]).record = image;
         restart_at_new_port(&mut network, 0);
         network.run_for(5.0);

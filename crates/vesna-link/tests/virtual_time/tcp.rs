@@ -538,6 +538,19 @@ fn link_that_keeps_freezing_is_filtered_until_it_is_stable_or_long_gone() {
 }
 
 #[test]
+fn link_whose_connections_keep_being_reset_is_filtered() {
+    let (mut network, ends) = connect_pair(24, &BOTH_WAYS);
+    for _ in 0..4 {
+        let pipes = network.tcp_connections.iter().flat_map(|connection| &connection.pipes);
+        pipes.for_each(|pipe| pipe.lock().unwrap().is_closed = true);
+        network.run_for(3.0);
+    }
+    assert!(ends.iter().all(|&end| is_filtered(&network, end)));
+    network.run_for(30.0);
+    assert!(!ends.iter().any(|&end| is_filtered(&network, end)));
+}
+
+#[test]
 fn outages_and_crashes_are_not_taken_for_a_filter() {
     // The seconds up and down, and whether the friend starts anew.
     for (up_s, down_s, is_crash) in [(40, 7, false), (40, 60, false), (3, 400, false), (3, 7, true)]

@@ -30,6 +30,11 @@ impl Liveness {
         self.last_ack_time
     }
 
+    /// Returns when the link was last known to work. On a dormant link, only one end may be pinging.
+    pub(super) fn get_last_proof_time(&self) -> Instant {
+        if self.is_dormant() { self.last_arrival_time } else { self.last_ack_time }
+    }
+
     pub(super) fn record_arrival(&mut self, time: Instant) {
         self.last_arrival_time = time;
     }

@@ -47,7 +47,7 @@ const TCP_PROBE_REPEAT_COUNT: u8 = 3;
 const POLICED_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A pause of the probes of a slow line ends once its estimate is this many times its former peak.
-const RESUMING_GROWTH: f64 = 1.4;
+const RESUMING_GROWTH: f64 = 1.15;
 
 /// The least change of the round trip that is reported.
 const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(100);
@@ -160,8 +160,9 @@ impl Connection {
         self.session.carrier.get_transport()
     }
 
+    /// On a dormant link, the friend's ping counts as an acknowledgment.
     pub(crate) fn get_last_ack_time(&self) -> Instant {
-        self.liveness.get_last_ack_time()
+        self.liveness.get_last_proof_time()
     }
 
     /// See [`Carrier::get_address`].

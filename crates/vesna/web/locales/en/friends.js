@@ -27,7 +27,7 @@ export const FRIENDS = {
   "friend.one_way":
     "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
   "friend.filtered":
-    "The connection looks filtered: it came up and froze within seconds, three times in a row. A very bad line does that too. Try a proxy for this friend, or another network.",
+    "The connection looks filtered: it came up and froze or was reset within seconds, three times in a row. A very bad line does that too. Try a proxy for this friend, or another network.",
   "alert.filtered": "The connection keeps freezing, and looks filtered: {names}.",
   "friend.wrong_identity":
     "Either the invite was already used, or Vesna was set up anew on their computer. Ask them which, then remove this friend and exchange a new invite.",
