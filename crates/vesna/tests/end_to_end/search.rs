@@ -73,6 +73,29 @@ fn directories_are_listed_whole_beside_their_collection_and_other_files() {
 }
 
 #[test]
+fn list_of_a_directory_and_its_copy_is_complete() {
+    let [anna, boris] = start_line();
+    let words = ["alpha", "beta", "gamma", "delta", "omega", "sigma", "kappa", "theta"];
+    for (word, number) in words.iter().flat_map(|word| (1..=12).map(move |number| (word, number))) {
+        for directory in ["first", "second"] {
+            let name = format!("{word} {number}.mp3");
+            boris.write_file(&format!("radio/{directory}/{name}"), name.as_bytes());
+        }
+    }
+    share_files(&boris, ["other.mp3".to_owned()]);
+    std::thread::scope(|scope| {
+        for word in words {
+            let anna = &anna;
+            scope.spawn(move || {
+                let results = anna.query_json(&["search", word]);
+                assert_eq!(results.len(), 12, "{word}");
+                assert!(results.iter().all(|result| result["is_complete"] == true), "{word}");
+            });
+        }
+    });
+}
+
+#[test]
 fn series_is_listed_whole_and_in_order() {
     let [anna, boris, vera] = start_line();
     let names: Vec<String> = (1..=300).map(|number| format!("{number}.mp3")).collect();

@@ -239,6 +239,16 @@ impl Paging {
         files.iter().for_each(|file| self.probes.add_listed_file(file.hash, key));
     }
 
+    /// Records that a hit for `query_id` has named the file `hash`, which stands for the lists that have
+    /// it. A holder with copies in two directories answers with either list.
+    pub(super) fn record_named_file(&mut self, query_id: QueryId, hash: ContentHash) {
+        if query_id == self.round.query_id {
+            for key in self.probes.iter_list_keys(hash).chain([hash]) {
+                self.round.pending_probes.remove(&key);
+            }
+        }
+    }
+
     /// Lets the next page ask for `keys` again.
     pub(super) fn clear_requested_keys(&mut self, keys: &[ContentHash]) {
         for key in keys {

@@ -29,8 +29,8 @@ pub(super) struct Probes {
     page_hashes: BTreeSet<ContentHash>,
     /// The hits for each file that holders of few matches have sent for the sample.
     sample_hit_counts: BTreeMap<ContentHash, usize>,
-    /// The key of the list in which a file returns, if it is in one.
-    list_keys: BTreeMap<ContentHash, ContentHash>,
+    /// The files of the fetched lists, each with the key of every list that has it.
+    list_keys: BTreeSet<(ContentHash, ContentHash)>,
 }
 
 impl Probes {
@@ -43,7 +43,13 @@ impl Probes {
     }
 
     pub(super) fn add_listed_file(&mut self, hash: ContentHash, list_key: ContentHash) {
-        self.list_keys.entry(hash).or_insert(list_key);
+        self.list_keys.insert((hash, list_key));
+    }
+
+    /// Returns the keys of the lists that have the file `hash`.
+    pub(super) fn iter_list_keys(&self, hash: ContentHash) -> impl Iterator<Item = ContentHash> {
+        let range = (hash, ContentHash([0; 32]))..=(hash, ContentHash([u8::MAX; 32]));
+        self.list_keys.range(range).map(|&(_, list_key)| list_key)
     }
 
     pub(super) fn add_sample_hit(&mut self, hash: ContentHash) {
@@ -63,7 +69,7 @@ impl Probes {
             .filter(|&(_, &count)| self.holder_hashes.is_empty() && count <= MAX_SAMPLE_HIT_COUNT)
             .map(|(hash, _)| hash);
         let hashes = self.holder_hashes.iter().chain(page_hashes).chain(sample_hashes).take(count);
-        hashes.map(|hash| *self.list_keys.get(hash).unwrap_or(hash)).collect()
+        hashes.map(|hash| self.iter_list_keys(*hash).next().unwrap_or(*hash)).collect()
     }
 }
 

@@ -330,6 +330,7 @@ impl Searcher {
                 // The next round's query must not show the true round trip to the hit's sender.
                 let arrived_at = context.now + query.hops.sample_hit_delay(context.rng);
                 search.paging.record_hit(arrived_at, (cell.label, cell.counter), key, flags);
+                search.paging.record_named_file(cell.label, hash);
                 // A lost list may be a lost series, so a long one is checked in a busy network too.
                 if matches!(description, Description::Listed(_, list) if list.file_count > MAX_SAMPLE_LEN)
                 {
