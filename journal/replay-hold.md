@@ -20,7 +20,7 @@ The long memory was a leak itself. A query that flooded while the entry was offl
 
 | The prototype | Its fault | Now |
 | --- | --- | --- |
-| A query that no friend had taken lost its route at once. | The sender's own relay may have flooded it, so a search through an entry with a silent friend lost its hits. | Its entry lasts 7 s more, in which a replay is held. |
+| A query that no friend had taken lost its route at once. | The sender's own relay may have flooded it, so a search through an entry with a silent friend lost its hits. | It keeps its route. A replay is held for 7 s, and is new afterwards. |
 | Every endpoint forgot after 51 s. | Behind an entry of 0.3.0, that is the third option above. | The entry's status has a flag. Without it, its clients keep the long memory. |
 | The expiry was at 54 s. | Half of a relay's old friends still refused the replay then. | It is at 56 s, when they have forgotten it, and the sweep is every 2 s. |
 

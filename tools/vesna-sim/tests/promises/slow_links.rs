@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_proto::Event;
-use vesna_scenario::{File, Scenario};
+use vesna_scenario::{File, Link, Scenario};
 use vesna_sim::{Context, Interceptor};
 
 use crate::support::*;
@@ -61,6 +61,22 @@ fn holder_is_found_over_one_link_of_any_round_trip() {
                 let result_count = count_results(rng, scenario);
                 assert_eq!(result_count, 1, "{round_trip_ms} ms at node {slow_index}");
             }
+        }
+    });
+}
+
+/// All friends of the entry have the query before the entry gets it, and refuse its late offer.
+#[test]
+fn holder_is_found_behind_a_slow_entry_whose_friends_reach_each_other() {
+    check_seeds(4, |rng| {
+        for round_trip_ms in [1000.0, 1400.0, 2100.0, 3200.0] {
+            let [relay, entry, holder, other] = [1, 2, 3, 4];
+            let mut scenario = build_delayed_chain(rng, &[5.0, 5.0, round_trip_ms / 2.0, 5.0, 5.0]);
+            scenario.links.extend([relay, entry].map(|a| Link { a, b: other }));
+            scenario.lines[entry as usize].up_kbit = 4000.0;
+            scenario.files[0].holders = vec![holder];
+            scenario.entries.insert(holder, vec![entry]);
+            assert_eq!(count_results(rng, scenario), 1, "{round_trip_ms} ms");
         }
     });
 }

@@ -38,8 +38,35 @@ pub(super) struct Intake {
     /// The queries to request because another friend has not delivered them in time.
     backup_ids: Vec<QueryId>,
     /// The offers beyond the allowance, which wait for another friend to offer the same.
-    deferred: VecDeque<(Time, QueryId)>,
-    deferred_ids: BTreeSet<QueryId>,
+    deferred: RecentIds,
+    /// On a slow link, the offers of queries that had not arrived. The friend repeats none in time.
+    pub(super) early_offers: RecentIds,
+}
+
+/// Up to [`MAX_WAITING_COUNT`] IDs.
+#[derive(Default)]
+pub(super) struct RecentIds {
+    /// Oldest first.
+    times: VecDeque<(Time, QueryId)>,
+    ids: BTreeSet<QueryId>,
+}
+
+impl RecentIds {
+    pub(super) fn insert(&mut self, now: Time, id: QueryId) {
+        if self.times.len() < MAX_WAITING_COUNT && self.ids.insert(id) {
+            self.times.push_back((now, id));
+        }
+    }
+
+    pub(super) fn contains(&self, id: QueryId) -> bool {
+        self.ids.contains(&id)
+    }
+
+    fn remove_expired(&mut self, now: Time, lifetime: Duration) {
+        while let Some((_, id)) = self.times.pop_front_if(|(at, _)| now - *at >= lifetime) {
+            self.ids.remove(&id);
+        }
+    }
 }
 
 impl Intake {
@@ -51,8 +78,8 @@ impl Intake {
             undelivered_share: 0.0,
             delivery_time: INITIAL_DELIVERY_TIME,
             backup_ids: Vec::new(),
-            deferred: VecDeque::new(),
-            deferred_ids: BTreeSet::new(),
+            deferred: RecentIds::default(),
+            early_offers: RecentIds::default(),
         }
     }
 
@@ -101,14 +128,12 @@ impl Intake {
 
     /// Records that `id` waits for a second offer, and returns the answer to its offer.
     pub(super) fn defer(&mut self, now: Time, id: QueryId) -> Answer {
-        if self.deferred.len() < MAX_WAITING_COUNT && self.deferred_ids.insert(id) {
-            self.deferred.push_back((now, id));
-        }
+        self.deferred.insert(now, id);
         Answer::Later
     }
 
     pub(super) fn is_deferred(&self, id: QueryId) -> bool {
-        self.deferred_ids.contains(&id)
+        self.deferred.contains(id)
     }
 
     /// Returns whether `query` was requested on this link in time, and its length is allowed.
@@ -129,17 +154,16 @@ impl Intake {
     }
 
     pub(super) fn remove_expired(&mut self, now: Time, lifetime: Duration) {
-        let is_expired = |at: Time| now - at >= MAX_QUEUE_DELAY;
         while self.requested.pop_front_if(|request| now - request.sent_at >= lifetime).is_some() {
             self.record_outcome(false);
         }
-        while let Some((_, id)) = self.deferred.pop_front_if(|(at, _)| is_expired(*at)) {
-            self.deferred_ids.remove(&id);
-        }
+        self.deferred.remove_expired(now, MAX_QUEUE_DELAY);
+        self.early_offers.remove_expired(now, lifetime);
     }
 
     pub(super) fn count_records(&self) -> usize {
-        self.answers.len() + self.requested.len() + self.deferred.len() + self.backup_ids.len()
+        let offer_count = self.deferred.times.len() + self.early_offers.times.len();
+        self.answers.len() + self.requested.len() + offer_count + self.backup_ids.len()
     }
 
     fn record_outcome(&mut self, is_delivered: bool) {
