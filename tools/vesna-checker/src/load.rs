@@ -23,7 +23,7 @@ pub(crate) enum LoadLevel {
     Normal,
     /// At most the peak, for [`RECOVERY_S`] since an overload.
     Recovered,
-    /// At most the peak, but for the searches of one node.
+    /// At most the peak, but for the searches of one node, or of a few that overload the network.
     OneFlooder,
     /// At most twice the peak.
     Double,
@@ -51,6 +51,9 @@ impl Load {
         for counts in counts_by_interval {
             let total_count: f64 = counts.values().sum();
             let flooder = counts.iter().find(|&(_, count)| total_count - count <= peak_count);
+            // One unmodified node cannot pay for such a flood, so a flooder runs several.
+            let iter_heavy_nodes = || counts.iter().filter(|&(_, &count)| count > peak_count / 4.0);
+            let heavy_count: f64 = iter_heavy_nodes().map(|(_, count)| count).sum();
             load.levels.push(match flooder {
                 _ if total_count <= peak_count => LoadLevel::Normal,
                 Some((&node, &count)) if count > peak_count / 10.0 => {
@@ -58,6 +61,10 @@ impl Load {
                     LoadLevel::OneFlooder
                 }
                 _ if total_count <= 2.0 * peak_count => LoadLevel::Double,
+                _ if total_count - heavy_count <= peak_count => {
+                    load.flooders.extend(iter_heavy_nodes().map(|(&node, _)| node));
+                    LoadLevel::OneFlooder
+                }
                 _ => LoadLevel::Overload,
             });
         }

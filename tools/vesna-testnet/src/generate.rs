@@ -30,7 +30,7 @@ enum Preset {
     RollingRestart,
     /// Four times the peak's searches during the first third of the measured time
     Overload,
-    /// One node adds 1,200 searches/s during the first third of the measured time
+    /// One member's six nodes add 1,200 searches/s during the first third of the measured time
     Flooder,
     /// 30% of the nodes fetch a new recording from one 10 Mbit/s holder, during the peak's searches
     FlashCrowd,
@@ -284,7 +284,8 @@ impl GenerateArgs {
             from_s: peak.measure_from_s,
             until_s: peak.measure_from_s + (peak.duration_s - peak.measure_from_s) / 3.0,
             searches_per_s: 3.0 * peak.searches_per_s,
-            is_from_one_node: false,
+            flooder_count: 0,
+            timeout_s: None,
         };
         let mut incident = None;
         match self.preset {
@@ -305,7 +306,10 @@ impl GenerateArgs {
             }
             Preset::RollingRestart => peak.has_rolling_restart = true,
             Preset::Overload => peak.burst = Some(burst),
-            Preset::Flooder => peak.burst = Some(Burst { is_from_one_node: true, ..burst }),
+            // A node's proof of work pays for about 240 queries a second, and its API has 1,024 connections.
+            Preset::Flooder => {
+                peak.burst = Some(Burst { flooder_count: 6, timeout_s: Some(2.0), ..burst })
+            }
             Preset::FlashCrowd => (peak.flash_crowd_share, peak.fetch_load) = (0.3, 0.0),
             Preset::Series => peak.has_series = true,
             Preset::Bottleneck => (peak.has_bottleneck, peak.fetch_load) = (true, 0.0),

@@ -100,8 +100,10 @@ pub struct Burst {
     pub until_s: f64,
     /// The additional searches a second.
     pub searches_per_s: f64,
-    /// Whether the node with the fastest uplink issues them all, and expects no result.
-    pub is_from_one_node: bool,
+    /// The nodes with the fastest uplinks that issue them all, and expect no result. If 0, all nodes do.
+    pub flooder_count: usize,
+    /// The length of each, in place of the default.
+    pub timeout_s: Option<f64>,
 }
 
 impl Default for Peak {
@@ -299,13 +301,16 @@ impl Peak {
             .filter_map(|at_s| self.draw_search(rng, catalog, users, at_s))
             .collect();
         let Some(burst) = self.burst else { return searches };
-        let fastest = users.iter().max_by_key(|&&node| lines[node as usize].up_kbit as u64);
-        let flooder = fastest.copied().filter(|_| burst.is_from_one_node);
+        let mut flooders = users.to_vec();
+        flooders.sort_by_key(|&node| lines[node as usize].up_kbit as u64);
+        flooders.drain(..users.len().saturating_sub(burst.flooder_count));
+        let mut next_flooders = flooders.iter().copied().cycle();
         for at_s in draw_arrivals(rng, burst.searches_per_s, burst.from_s, burst.until_s) {
             let Some(search) = self.draw_search(rng, catalog, users, at_s) else { break };
-            searches.push(Search { node: flooder.unwrap_or(search.node), ..search });
+            let node = next_flooders.next().unwrap_or(search.node);
+            searches.push(Search { node, timeout_s: burst.timeout_s, ..search });
         }
-        for search in searches.iter_mut().filter(|search| Some(search.node) == flooder) {
+        for search in searches.iter_mut().filter(|search| flooders.contains(&search.node)) {
             (search.expect, search.expect_count) = (Vec::new(), None);
         }
         searches
@@ -505,8 +510,13 @@ mod tests {
 
     #[test]
     fn scenario_with_every_option_is_valid_and_repeatable() {
-        let burst =
-            Burst { from_s: 40.0, until_s: 50.0, searches_per_s: 100.0, is_from_one_node: true };
+        let burst = Burst {
+            from_s: 40.0,
+            until_s: 50.0,
+            searches_per_s: 100.0,
+            flooder_count: 1,
+            timeout_s: None,
+        };
         let peak = Peak {
             searches_per_s: 20.0,
             churn_per_minute: 0.05,

@@ -21,7 +21,13 @@ const MAX_RECORD_COUNT: usize = 16 * 1024 + 4096 + 8192;
 
 /// Returns 40 nodes at peak, with `extra_rate` more searches a second from 5 s to 20 s.
 fn build_overload(rng: &mut StdRng, extra_rate: f64, is_from_one_node: bool) -> Scenario {
-    let burst = Burst { from_s: 5.0, until_s: 20.0, searches_per_s: extra_rate, is_from_one_node };
+    let burst = Burst {
+        from_s: 5.0,
+        until_s: 20.0,
+        searches_per_s: extra_rate,
+        flooder_count: is_from_one_node.into(),
+        timeout_s: None,
+    };
     let peak = Peak {
         seed: rng.random(),
         node_count: 40,
