@@ -12,3 +12,6 @@ Each asserted a defect, and now asserts its fix on as many seeds or more.
 | `source_that_has_just_started_does_not_answer_an_altered_route` | It alters each of 1,200 bits instead of one. |
 | The filter's tests | An entry must last 55 s instead of 51, and is still erased within 60. A seen query returns its expiry instead of `Refused`. |
 | The entry status's wire vector | It sets one more flag. |
+
+Five tests that asserted an open defect as a limit are expected failures again, with the same set-up and the opposite assertion: `entry_learns_who_searches_for_what`, `stranger_learns_that_files_have_one_holder`,
+`one_member_takes_most_of_a_holders_uplink`, `friend_that_knows_the_entry_names_a_holder` and `friend_confirms_that_a_node_serves_a_file`.

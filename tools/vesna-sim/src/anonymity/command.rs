@@ -29,7 +29,7 @@ pub struct Arguments {
     /// Takes a random half of the nodes offline.
     #[arg(long)]
     evening: bool,
-    /// The queries that each friend of an observer gets late, in the experiment `holders`.
+    /// The queries that each friend of an observer gets late, in `holders` and `two-routes`.
     #[arg(long, default_value_t = Benchmark::LATE_PROBE_COUNT)]
     late_probes: usize,
     /// Seeds the network and the workloads.

@@ -14,7 +14,9 @@ use super::ScriptedRelay;
 use super::case::{Act, Case, Evidence, Feature, Features, Role, Samples};
 use super::circuit_log::CircuitLog;
 use super::fields::{count_erased_slots, format_word, is_same_route};
-use super::late_delivery::{LONGEST_DELAYS, PROBE_INTERVAL, Probe, Prober, REPEAT_COUNT, Response};
+use super::late_delivery::{
+    LONGEST_DELAYS, PROBE_INTERVAL, Probe, Prober, REPEAT_COUNT, Response, Schedule,
+};
 use super::testbed::Testbed;
 use super::transfers::{Observer, get_observer, measure_transfers};
 use crate::{Message, Network, NodeId};
@@ -50,11 +52,14 @@ struct Hit {
 /// The hits of one holder, by the index of their probe.
 type Hits = BTreeMap<usize, Hit>;
 
-pub(super) fn run(testbed: &mut Testbed, late_probe_count: usize) -> (Vec<Evidence>, String) {
+pub(super) fn run(
+    testbed: &mut Testbed,
+    late_probes: (usize, Schedule),
+) -> (Vec<Evidence>, String) {
     let observers = draw_observers(testbed, MAX_OBSERVER_COUNT);
     let mut plans: Vec<Plan> = observers
         .iter()
-        .map(|&observer| Plan::draw(testbed, observer, &observers, late_probe_count))
+        .map(|&observer| Plan::draw(testbed, observer, &observers, late_probes))
         .collect();
     let add_probe_file =
         |&observer: &NodeId| (observer, testbed.add_file(None, observer, FILE_SIZE));
@@ -117,7 +122,7 @@ impl Plan {
         testbed: &mut Testbed,
         observer: NodeId,
         observers: &[NodeId],
-        late_probe_count: usize,
+        late_probes: (usize, Schedule),
     ) -> Self {
         let mut holders = BTreeMap::new();
         for (user, weight) in testbed.sample_users(observer, observers, SAMPLED_HOLDER_COUNT) {
@@ -127,7 +132,7 @@ impl Plan {
             let index = testbed.add_file(Some(&format_common_word(observer)), user, size);
             holders.insert(user, (Act { index, user }, weight));
         }
-        let prober = Prober::new(testbed, observer, format_common_word(observer), late_probe_count);
+        let prober = Prober::new(testbed, observer, format_common_word(observer), late_probes);
         Self { observer, holders, prober }
     }
 
@@ -162,12 +167,14 @@ impl Plan {
 
     fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<(usize, Hit)> {
         let cell = message.parse_header()?;
-        let is_answered = |probe: &Probe| is_same_route(&probe.query.route.0, cell.forward);
-        let index = self.prober.probes.iter().position(is_answered)?;
-        let Probe { query, sent_at, .. } = &self.prober.probes[index];
+        let mut copies = (self.prober.probes.iter().enumerate())
+            .flat_map(|(index, probe)| [(index, &probe.query), (index, &probe.late_query)]);
+        let (index, query) =
+            copies.find(|(_, query)| is_same_route(&query.route.0, cell.forward))?;
+        let sent_at = self.prober.probes[index].sent_at;
         let hit = Hit {
             friend,
-            delay_s: (time - *sent_at).as_secs_f32(),
+            delay_s: (time - sent_at).as_secs_f32(),
             erased_slot_count: count_erased_slots(&query.route.0, cell.forward),
             spare_mbit: cell.read_rest().ok()?.1.get_spare_rate() as f32 * 8e-6,
         };

@@ -31,6 +31,18 @@ const INITIAL_DELAYS: Delays =
     Delays { offer: Duration::from_millis(200), delivery: Duration::from_millis(200) };
 const DELAY_STEP: Duration = Duration::from_millis(50);
 
+/// The delays of every late probe of [`Schedule::TwoRoutes`].
+const FIXED_DELAYS: Delays = Delays { offer: Duration::ZERO, delivery: Duration::from_millis(100) };
+
+/// How an observer chooses its late probes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Schedule {
+    /// The delays follow the friend's responses.
+    Adaptive,
+    /// The friend gets a copy with a route of its own, after [`FIXED_DELAYS`].
+    TwoRoutes,
+}
+
 /// How late one friend gets a query.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Delays {
@@ -51,6 +63,8 @@ pub(super) enum Response {
 
 pub(super) struct Probe {
     pub(super) query: Query,
+    /// The copy for the late friend.
+    pub(super) late_query: Query,
     pub(super) sent_at: Duration,
     /// The friend that gets it late.
     pub(super) late: Option<(NodeId, Delays)>,
@@ -64,6 +78,7 @@ pub(super) struct Prober {
     start: Duration,
     /// The probes that each friend gets late.
     late_probe_count: usize,
+    schedule: Schedule,
 }
 
 impl Prober {
@@ -71,10 +86,10 @@ impl Prober {
         testbed: &mut Testbed,
         observer: NodeId,
         text: String,
-        late_probe_count: usize,
+        (late_probe_count, schedule): (usize, Schedule),
     ) -> Self {
         let start = START_TIME + PROBE_INTERVAL.mul_f64(testbed.rng.random());
-        Self { probes: Vec::new(), observer, text, start, late_probe_count }
+        Self { probes: Vec::new(), observer, text, start, late_probe_count, schedule }
     }
 
     /// Scripts the probe of the next [`PROBE_INTERVAL`], and returns whether there is one.
@@ -87,6 +102,7 @@ impl Prober {
         let late = index.checked_sub(REPEAT_COUNT).map(|late_index| {
             let friend = friends[late_index % friends.len()];
             let delays = match late_index / friends.len() {
+                _ if self.schedule == Schedule::TwoRoutes => FIXED_DELAYS,
                 0 => LONGEST_DELAYS,
                 1 => INITIAL_DELAYS,
                 _ => self.probes[index - friends.len()].adapt_delays(&relay.log, friend),
@@ -94,19 +110,24 @@ impl Prober {
             (friend, delays)
         });
         let query = build_query(&mut testbed.rng, &self.text);
-        let probe = Probe { query, sent_at: self.start + PROBE_INTERVAL * index as u32, late };
+        let mut late_query = query.clone();
+        late_query.route.0[0] ^= u8::from(self.schedule == Schedule::TwoRoutes);
+        let probe =
+            Probe { query, late_query, sent_at: self.start + PROBE_INTERVAL * index as u32, late };
 
         // Without the late friend's own friends, the flood reaches all its neighbours at about one time.
         let is_mutual = |friend| {
             late.is_some_and(|(late_friend, delays)| {
-                delays != LONGEST_DELAYS && testbed.are_friends(late_friend, friend)
+                ![LONGEST_DELAYS, FIXED_DELAYS].contains(&delays)
+                    && testbed.are_friends(late_friend, friend)
             })
         };
         let mut recipients = friends.clone();
         recipients.retain(|&friend| !is_mutual(friend));
         for friend in if recipients.len() > 1 { recipients } else { friends } {
             let delays = probe.get_delays(friend).unwrap_or_default();
-            relay.offer_query(probe.sent_at + delays.offer, friend, &probe.query, delays.delivery);
+            let query = probe.get_delays(friend).map_or(&probe.query, |_| &probe.late_query);
+            relay.offer_query(probe.sent_at + delays.offer, friend, query, delays.delivery);
         }
         self.probes.push(probe);
         true

@@ -43,6 +43,10 @@ const MAX_BROAD_HIT_RATE: f64 = 30.0;
 /// The least burst of each budget, in hits. Otherwise a burst is one second of its rate.
 const MIN_HIT_BURST: f64 = 60.0;
 
+/// The seconds of a budget's rate that answers of several hits leave to those of one. Otherwise a flood
+/// of queries with [`MAX_SAMPLE_LEN`] matches would keep it empty. It exceeds any repeat's reserve.
+const SINGLE_HIT_RESERVE_S: f64 = 0.6;
+
 pub(crate) struct Responder {
     narrow_budget: AnswerBudget,
     /// For the narrow hits of retries, which precede the others in the endpoint's queue.
@@ -260,6 +264,10 @@ impl AnswerBudget {
     fn try_take(&mut self, now: Time, hit_count: usize, repeat_count: u32) -> bool {
         let amount = hit_count as f64;
         let reserve = (amount * f64::from(repeat_count)).min(self.max_reserve);
+        let reserve = match hit_count {
+            ..=1 => reserve,
+            _ => reserve.max(SINGLE_HIT_RESERVE_S * self.rate),
+        };
         let is_allowed = self.bucket.refill(now) >= amount + reserve;
         self.bucket.take(if is_allowed { amount } else { 0.0 });
         is_allowed
