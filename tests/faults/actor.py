@@ -72,20 +72,25 @@ class Actor:
         content_hash = run_program("b3sum", "--no-names", stdin=content).strip()
         path = path or directory / f"{word} {self.node.name}.mp3"
         request = {"word": word, "size": size, "path": str(path)}
+
+        def save() -> None:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
+
         with (
             self.node.lock,
             record_event(self.node.name, "create", [content_hash], request) as event,
         ):
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(content)
-            self.node.disks[0].flush()
+            self.change_files(save)
             event.is_ok = True
         return Recording(self.node.name, word, path, size, content_hash)
 
     def change_files(self, change: Callable[[], object]) -> None:
         with self.node.lock:
+            self.node.free_disks()
             change()
-            self.node.disks[0].flush()
+            for disk in self.node.disks:
+                disk.flush()
 
     def damage_file(self, path: Path) -> None:
         """Inverts one byte as a bad disk would, without changing the size or the times."""

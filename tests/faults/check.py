@@ -53,7 +53,7 @@ TRANSITIONS = {
     "unset": {"*": "unset"},
 }
 
-AVAILABLE_STATES = {"offered", "timed"}
+AVAILABLE_STATES = frozenset(["offered", "timed"])
 SERVABLE_STATES = AVAILABLE_STATES | {"withdrawing", "delisted", "unknown"}
 
 # For each list: the states in which it must have a subject, and the others in which it may.
@@ -188,11 +188,11 @@ class History:
                 start = min(start, event.request["snapshot_time"])
         return self.get_states(owner, content_hash, start, probe.end)
 
-    def list_available_hashes(self) -> set[str]:
+    def list_available_hashes(self, states: frozenset[str] = AVAILABLE_STATES) -> set[str]:
         return {
             content_hash
             for content_hash, creation in self.creations.items()
-            if self.changes[creation.node][content_hash][-1].after <= AVAILABLE_STATES
+            if self.changes[creation.node][content_hash][-1].after <= states
         }
 
     def is_content(self, content_hash: str, body: dict[str, Any], offset: int = 0) -> bool:
@@ -205,7 +205,7 @@ class History:
 
     def check_probe(self, event: Event) -> Iterator[Case]:
         rows = event.reply or []
-        if event.operation == "show":
+        if event.operation.endswith("show"):
             rows = rows[0]["files"] if event.is_ok else []
         found = {row["hash"] for row in rows if row.get("source_count", 1) and "hash" in row}
         for content_hash in (found | set(event.subjects)) & self.creations.keys():
@@ -223,6 +223,8 @@ class History:
                 yield rule, content_hash not in found, event, details
             elif event.operation == "final fetch" and states <= AVAILABLE_STATES:
                 yield "Available", content_hash in list_complete_hashes(rows), event, details
+            elif event.operation == "final show" and event.is_ok and states == {"timed"}:
+                yield "WholeProgramme", content_hash in found, event, details
 
     def check_list(self, event: Event) -> Iterator[Case]:
         kind = event.operation.removeprefix("list ")
@@ -236,10 +238,12 @@ class History:
 
     def check_event(self, event: Event) -> Iterator[Case]:
         match event.operation.split():
-            case ["search" | "fetch" | "show"] | ["final", "fetch"]:
+            case ["search" | "fetch" | "show"] | ["final", _]:
                 yield from self.check_probe(event)
             case ["list", "wiped"]:
                 yield "Wiped", not event.reply, event, event.reply
+            case ["list", "mount", "point"]:
+                yield "EmptyMountPoint", not event.reply, event, event.reply
             case ["list", _] if event.is_ok:
                 yield from self.check_list(event)
             case ["stream"]:
@@ -305,7 +309,8 @@ def main() -> int:
         if not holds:
             summary = f"{event.start:.3f} {event.node}: {event.operation} {event.subjects[:1]}"
             violations[rule].append(f"{summary} {details} {event.error}")
-    faults = ("kill", "power loss", "pause", "isolate", "rollback", "empty disk", "damage")
+    faults = ["kill", "power loss", "pause", "isolate", "rollback", "damage"]
+    faults += ["empty disk", "full disk", "absent disk"]
     counts = {name: sum(event.operation.endswith(name) for event in events) for name in faults}
     print(f"{len(events)} events; {counts}")
     for rule, count in sorted(case_counts.items()):

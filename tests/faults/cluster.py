@@ -24,6 +24,7 @@ from history import Event
 ROOT = Path("/tmp")
 BINARY = ROOT / "vesna"
 PASSPHRASE_PATH = ROOT / "passphrase"
+FIXTURE_DIRECTORY = ROOT / "fixtures"
 
 # Bounds a hung node. It is several times the longest fault.
 TIMEOUT_S = 180
@@ -128,6 +129,7 @@ class Disk:
 
     def __init__(self, name: str) -> None:
         self.path, self.image = ROOT / name, ROOT / f"{name}.image"
+        self.filler_path = self.path / "filler"
         self.path.mkdir()
         self.image.touch()
         run_program("mkfs.ext4", "-q", self.image, "8G")
@@ -136,15 +138,31 @@ class Disk:
     def mount(self) -> None:
         run_program("mount", "-o", "loop,commit=600,noauto_da_alloc", self.image, self.path)
 
+    def unmount(self) -> None:
+        while subprocess.run(["umount", self.path], check=False, capture_output=True).returncode:
+            time.sleep(0.05)
+
     def flush(self) -> None:
         run_program("sync", "--file-system", self.path)
 
+    def fill(self) -> None:
+        """Allocates every free block. Unwritten blocks take no memory in the image."""
+        if self.path.is_mount():
+            with suppress(OSError), self.filler_path.open("ab") as file:
+                os.posix_fallocate(file.fileno(), 0, self.image.stat().st_size)
+
+    def free(self) -> None:
+        if self.filler_path.exists():
+            self.filler_path.unlink()
+            self.flush()
+
     def discard_unflushed_writes(self) -> None:
+        if not self.path.is_mount():
+            return
         descriptor = os.open(self.path, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
-        while subprocess.run(["umount", self.path], check=False, capture_output=True).returncode:
-            time.sleep(0.05)
+        self.unmount()
         self.mount()
 
 
@@ -218,6 +236,34 @@ class Node:
             time.sleep(duration_s)
             run_program("nft", f"delete element ip faults isolated {{ {self.ip} }}")
 
+    def fill_disk(self, disk: Disk, duration_s: float) -> None:
+        with record_event(self.name, "full disk"):
+            with self.lock:
+                disk.fill()
+            time.sleep(duration_s)
+            self.free_disks()
+
+    def free_disks(self) -> None:
+        """Ends a full disk, as a user would who has to save a file on it."""
+        with self.lock:
+            for disk in self.disks:
+                disk.free()
+
+    @contextmanager
+    def unplug_disk(self, disk: Disk) -> Iterator[None]:
+        """Restarts the computer without `disk`, and mounts that when the block ends."""
+        with record_event(self.name, "absent disk"):
+            with self.lock:
+                self.free_disks()
+                self.kill(is_power_loss=True)
+                disk.unmount()
+                self.start()
+            yield
+            with self.lock:
+                with record_event(self.name, "list mount point") as event:
+                    event.reply, event.is_ok = [path.name for path in disk.path.iterdir()], True
+                disk.mount()
+
     def save_data_directory(self, snapshot: Path) -> None:
         with self.lock:
             self.kill(is_power_loss=True)
@@ -227,6 +273,7 @@ class Node:
     def replace_data_directory(self, snapshot: Path | None) -> None:
         """Stops the node, and leaves it with a copy of `snapshot` or with no data directory."""
         self.kill(is_power_loss=False)
+        self.free_disks()
         shutil.rmtree(self.data_directory, ignore_errors=True)
         if snapshot:
             run_program("cp", "--archive", snapshot, self.data_directory)

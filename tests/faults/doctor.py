@@ -15,11 +15,13 @@ from history import Event, read_history
 def falsify_reply(rule: str, event: Event, details: Any) -> None:
     if rule == "Available":
         event.reply = [row for row in event.reply if row["hash"] != details[0]]
-    elif event.operation == "show":
+    elif rule == "WholeProgramme":
+        event.reply = [{"files": []}]
+    elif event.operation.endswith("show"):
         event.reply, event.is_ok = [{"files": [{"hash": details[0]}]}], True
     elif event.operation in ("search", "fetch"):
         event.reply = [{"hash": details[0]}]
-    elif rule == "Wiped":
+    elif rule in ("Wiped", "EmptyMountPoint"):
         event.reply = ["config.toml"]
     elif event.operation.startswith("list "):
         event.reply = list(set(event.reply) ^ {details[0]})

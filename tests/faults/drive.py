@@ -5,7 +5,6 @@ Usage: drive.py BINARY SEED DURATION_S OUTPUT_DIRECTORY, in the namespaces that 
 
 import os
 import random
-import shutil
 import sys
 import threading
 import time
@@ -14,11 +13,12 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 
-from actor import Actor, probe_targets, query_rows
+from actor import Actor, probe_targets, programme_links, query_rows
 from check import History
 from cluster import (
     BINARY,
     FIREWALL,
+    FIXTURE_DIRECTORY,
     PASSPHRASE_PATH,
     ROOT,
     TIMEOUT_S,
@@ -38,6 +38,7 @@ from listeners import (
     Searcher,
     Streamer,
     Upgrader,
+    await_programme,
 )
 from publishers import AutoSharer, Depositor, Maintainer, Sharer
 
@@ -97,11 +98,13 @@ def build_network(generator: random.Random) -> dict[str, Node]:
 def inject_faults(generator: random.Random, nodes: list[Node], deadline: float) -> None:
     while time.time() < deadline:
         node, duration_s = generator.choice(nodes), generator.choice([0.5, 2, 5, 20])
-        match generator.randrange(4):
+        match generator.randrange(5):
             case 0:
                 node.pause(duration_s)
             case 1:
                 node.isolate(duration_s)
+            case 4:
+                node.fill_disk(generator.choice(node.disks), duration_s)
             case kind:
                 node.crash(kind == 2, min(duration_s, 5))
         time.sleep(generator.uniform(0, 4))
@@ -117,11 +120,15 @@ def run_actor(actor: Actor, deadline: float) -> None:
 def main() -> None:
     binary, seed, duration_s = Path(sys.argv[1]), int(sys.argv[2]), float(sys.argv[3])
     threading.excepthook = record_exception
-    with binary.open("rb") as source:
-        os.chdir(sys.argv[4])
-        run_program("mount", "-t", "tmpfs", "tmpfs", ROOT)
-        with BINARY.open("wb") as target:
-            shutil.copyfileobj(source, target)
+    # The mount hides a checkout that is below ROOT.
+    fixtures = (Path(__file__).resolve().parents[1] / "fixtures").glob("*.tar.gz")
+    contents = {FIXTURE_DIRECTORY / path.name: path.read_bytes() for path in fixtures}
+    contents[BINARY] = binary.read_bytes()
+    os.chdir(sys.argv[4])
+    run_program("mount", "-t", "tmpfs", "tmpfs", ROOT)
+    FIXTURE_DIRECTORY.mkdir()
+    for path, content in contents.items():
+        path.write_bytes(content)
     BINARY.chmod(0o755)
     for path in [*Path().glob("*.log"), *Path().glob("history.jsonl")]:
         path.unlink()
@@ -163,12 +170,18 @@ def main() -> None:
     run_in_parallel(actor.finish for actor in actors)
     run_in_parallel(partial(node.crash, is_power_loss=True) for node in targets)
     run_in_parallel(actor.observe for actor in actors)
-    expected_hashes = History(read_history(Path("history.jsonl"))).list_available_hashes()
+    history = History(read_history(Path("history.jsonl")))
+    expected_hashes = history.list_available_hashes()
+    published_hashes = history.list_available_hashes(frozenset(["timed"]))
     other_hashes = {recording.hash for recording in probe_targets} - expected_hashes
     run_in_parallel(
         [
             partial(probers[0].fetch_files, expected_hashes, TIMEOUT_S, "final fetch"),
             partial(probers[1].fetch_files, other_hashes, 20),
+            *(
+                partial(await_programme, nodes["streamer"], link, published_hashes)
+                for link in programme_links
+            ),
         ]
     )
 

@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 from actor import Actor, Recording, probe_targets, programme_links, query_api, query_rows
 from check import list_complete_hashes
 from cluster import (
+    FIXTURE_DIRECTORY,
     ROOT,
     Disk,
     Node,
@@ -25,8 +26,7 @@ from cluster import (
     send_request,
     wait_until,
 )
-
-FIXTURE_DIRECTORY = Path(__file__).resolve().parents[1] / "fixtures"
+from history import Event
 
 
 def list_downloads(node: Node) -> list[Any]:
@@ -116,15 +116,31 @@ class Searcher(Prober):
 
 class ProgrammeReader(Actor):
     def list_steps(self) -> dict[Callable[[], object], float]:
-        return {self.show_programme: 1}
+        return {lambda: show_programme(self.node, self.random.choice(programme_links)): 1}
 
-    def show_programme(self) -> None:
-        link = self.random.choice(programme_links)
-        title = link.split(":")[-1].split("/")[0]
-        episodes = {
-            file.hash for file in probe_targets if file.path.match(f"{title}/*/programme/*")
-        }
-        self.node.call_api("POST /api/collections/show", {"link": link}, "show", episodes)
+
+def list_episode_hashes(link: str) -> set[str]:
+    owner = link.split(":")[-1].split("/")[0]
+    files = [file for file in probe_targets if file.owner == owner]
+    return {file.hash for file in files if file.path.parent.name == "programme"}
+
+
+def show_programme(node: Node, link: str, operation: str = "show") -> Event:
+    hashes = list_episode_hashes(link)
+    return node.call_api("POST /api/collections/show", {"link": link}, operation, hashes)
+
+
+def await_programme(node: Node, link: str, published_hashes: set[str]) -> None:
+    """A custodian that has just started puts off its releases, so this allows the same time as the
+    final fetch."""
+    expected_hashes = published_hashes & list_episode_hashes(link)
+
+    def is_whole() -> bool:
+        event = show_programme(node, link)
+        return event.is_ok and expected_hashes <= {file["hash"] for file in event.reply[0]["files"]}
+
+    wait_until(node.name, f"{link} has every published episode", is_whole)
+    show_programme(node, link, "final show")
 
 
 class Listener(Actor):
@@ -191,7 +207,14 @@ class Collector(Listener):
             self.import_stick: 1.5,
             self.delete_download: 5,
             self.wipe_node: 0.4,
+            self.unplug_download_disk: 0.7,
         }
+
+    def unplug_download_disk(self) -> None:
+        hashes = [self.random.choice(self.archive.short_recordings).hash]
+        with self.node.unplug_disk(self.node.disks[1]):
+            self.node.call_api("POST /api/downloads", {"hash": hashes[0]}, "request", hashes)
+            time.sleep(5)
 
     def download_file(self) -> None:
         is_long = self.random.random() < 0.4
@@ -247,7 +270,9 @@ class Collector(Listener):
         self.record_list("traces", self.list_traces)
 
     def list_files(self) -> list[Path]:
-        return [path for disk in self.node.disks for path in disk.path.rglob("*") if path.is_file()]
+        fillers = [disk.filler_path for disk in self.node.disks]
+        paths = [path for disk in self.node.disks for path in disk.path.rglob("*")]
+        return [path for path in paths if path.is_file() and path not in fillers]
 
     def list_saved_hashes(self) -> list[str]:
         with self.node.lock:

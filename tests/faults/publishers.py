@@ -9,8 +9,11 @@ from functools import partial
 from pathlib import Path
 
 from actor import Actor, Recording, probe_targets, programme_links, query_api, query_rows
-from cluster import ROOT, Node, describe_body, record_event, wait_until
+from cluster import ROOT, Disk, Node, describe_body, record_event, wait_until
 from history import Event
+
+# Fewer than the redirects that a lookup follows.
+MAX_REDIRECT_COUNT = 2
 
 
 class Publisher(Actor):
@@ -21,7 +24,9 @@ class Publisher(Actor):
 
     def __init__(self, seed: int, node: Node) -> None:
         super().__init__(seed, node)
-        self.share = node.directory / "radio"
+        node.disks.append(Disk(f"{node.name}-share"))
+        self.share = node.disks[1].path / "radio"
+        self.redirect_count = 0
         self.recordings: list[Recording] = []
         self.episodes: list[Recording] = []
         self.last_release_unix_s = 0
@@ -45,7 +50,20 @@ class Publisher(Actor):
             self.withdraw_file: 4,
             self.publish_episode: 1.5,
             self.withdraw_episode: 0.7,
+            self.unplug_share_disk: 0.5,
+            self.redirect_links: 0.5 if self.redirect_count < MAX_REDIRECT_COUNT else 0,
         }
+
+    def unplug_share_disk(self) -> None:
+        """Nothing that the node does without its share may withdraw or unlist a file."""
+        with self.node.unplug_disk(self.node.disks[1]):
+            self.sign_programme()
+            time.sleep(5)
+        self.accept_share()
+
+    def redirect_links(self) -> None:
+        self.redirect_count += 1
+        self.try_command("", [], "publisher", "redirect")
 
     def add_file(self) -> Recording:
         recording = self.create_recording(self.share / self.random.choice(["", "tapes", "news"]))
@@ -255,6 +273,11 @@ class Depositor(Publisher):
             self.publish_and_go_offline: 0.5,
         }
 
+    def redirect_links(self) -> None:
+        """The manual asks for a new backup, since no older one has the new key."""
+        super().redirect_links()
+        self.take_snapshot(self.node)
+
     def request_deposit(self) -> None:
         self.confirm_command("", [], "deposit", "request", self.custodian.name)
         arguments = ["deposit", "accept", self.node.name, "--quota-gb", "0.4"]
@@ -388,6 +411,8 @@ class Depositor(Publisher):
             self.sign_programme()
 
     def finish(self) -> None:
+        self.wait_for_custodian()
+        self.release_files()
         self.wait_for_custodian()
         for recording in self.only_copies:
             self.recover_file(recording)
