@@ -167,8 +167,10 @@ class Actor:
             node.passphrase_options = ["--passphrase-file", PASSPHRASE_PATH]
             arguments = ["backup", "import", path, *node.passphrase_options]
             # A repeated import is refused if the killed one had finished.
-            while self.try_command("", [], *arguments, node=node).error.startswith("-9"):
-                pass
+            while error := self.try_command("", [], *arguments, node=node).error:
+                if not error.startswith("-9") and "No space left" not in error:
+                    break
+                node.free_disks()
             node.start()
             event.is_ok = True
         for name in node.friends:

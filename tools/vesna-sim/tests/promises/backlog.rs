@@ -379,6 +379,34 @@ fn played_recording_from_another_holder_stops_no_download() {
 }
 
 #[test]
+fn very_slow_recording_from_another_holder_stops_no_download() {
+    for (count, kbit) in [(8, 1500.0), (6, 700.0)] {
+        check_seeds(3, |rng| {
+            let mut backlog = start_two_holders(rng, (count, kbit), (40_000_000, 200.0));
+            backlog.start_stream(count);
+            backlog.network.run_for(to_duration(45.0));
+            let verified_kbit = backlog.measure(0..count, 80.0).verified_kbit;
+            assert!(verified_kbit >= 0.7 * kbit, "{verified_kbit} of {kbit} for {count}");
+        });
+    }
+}
+
+#[test]
+fn batch_from_a_faster_holder_is_not_stranded_behind_a_backlog() {
+    for (slow_count, count, kbit) in [(30, 20, 1500.0), (300, 60, 4000.0), (30, 20, 700.0)] {
+        check_seeds(4, |rng| {
+            let groups =
+                [(slow_count, 5_000_000, &[SLOW_HOLDER][..]), (count, 400_000, &[FAST_HOLDER])];
+            let mut scenario = build_line(rng, (Bottleneck::Holder, 400.0), &groups);
+            scenario.lines[FAST_HOLDER as usize].up_kbit = kbit;
+            let mut backlog = Backlog::start(rng, &scenario, slow_count + count);
+            let line_time_s = count as f64 * 3200.0 / kbit;
+            backlog.wait_for_files(slow_count..slow_count + count, 5.0 * line_time_s);
+        });
+    }
+}
+
+#[test]
 fn waiting_downloads_find_a_fast_holder_that_comes_online() {
     check_seeds(3, |rng| {
         let groups =

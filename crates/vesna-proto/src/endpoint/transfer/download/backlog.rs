@@ -5,10 +5,14 @@
 //! close their circuits, and a download opens one or searches only in a turn.
 //!
 //! No mark shows which downloads share a bottleneck. So the oldest get turns until four are
-//! *saturated*, and the others are probed, first those whose hits promise more than such a share.
+//! *saturated*, and the others are probed, first those whose hits promise more than such a share,
+//! and then the neighbours of one that has found speed.
 
 use std::cmp::Reverse;
 use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use super::deferral::{MAX_SLOW_COUNT, Precedence};
 use super::selection::RATE_PER_CIRCUIT;
@@ -85,6 +89,8 @@ struct Windows {
     /// The probes in a row that found no speed, and when the last of them ended.
     failed_probe_count: u8,
     probe_failed_at: Time,
+    /// The serial of the download that last found speed, until a probe beside it fails.
+    fast_serial: Option<u64>,
     searched_at: Time,
     began_at: Time,
 }
@@ -110,6 +116,7 @@ impl Backlog {
             && !download.was_chunk_queued
         {
             windows.record_success();
+            windows.fast_serial = Some(download.serial);
         }
     }
 
@@ -194,13 +201,16 @@ impl Windows {
             _ => 0,
         };
         let is_useful = download.get_attainable_rate() >= slow_rate;
-        if is_absent || (is_useful && kind == TurnKind::Probe) {
+        if is_absent {
             self.record_success();
+        } else if is_useful && kind == TurnKind::Probe {
+            self.record_success();
+            self.fast_serial = Some(download.serial);
         } else if !is_useful {
             if kind == TurnKind::Probe && self.start_count == 0 {
                 self.failed_probe_count =
                     MAX_PROBE_BACKOFF_EXPONENT.min(self.failed_probe_count + 1);
-                self.probe_failed_at = now;
+                (self.probe_failed_at, self.fast_serial) = (now, None);
             }
             self.start_count = self.start_count.saturating_sub(2);
         }
@@ -292,7 +302,9 @@ pub(in super::super) fn serve_backlog<'a>(
     let probed = take_least(&mut waiting, free_count, |it| {
         let promising_time = it.find_promising_time(now, slow_rate.max(RATE_PER_CIRCUIT));
         let is_new = now - it.started_at < NEW_DOWNLOAD_AGE;
-        let is_untried = it.is_new() && it.has_source() && (is_new || !is_stream_first);
+        let is_untried = it.is_new()
+            && it.has_source()
+            && (is_new || (!is_stream_first && windows.fast_serial.is_none()));
         let is_candidate = promising_time.is_some() || is_untried;
         (is_candidate && !windows.is_probe_delayed(now, it)).then_some(Reverse((
             is_new,
@@ -300,6 +312,15 @@ pub(in super::super) fn serve_backlog<'a>(
             it.serial,
         )))
     });
+    let free_count = if is_stream_first { 0 } else { free_count - probed.len() };
+    grant_turns(probed, TurnKind::Probe);
+
+    let max_count = match windows.fast_serial {
+        Some(_) => free_count,
+        None => usize::from(starting_count == 0 && now - windows.probe_failed_at >= TURN_DURATION),
+    };
+    let probed =
+        take_neighbors(context, &mut waiting, windows.fast_serial, free_count.min(max_count));
     grant_turns(probed, TurnKind::Probe);
 
     // Each search costs every node a query, so only the first of a download follows quickly.
@@ -339,6 +360,28 @@ pub(in super::super) fn serve_backlog<'a>(
     keys
 }
 
+/// Removes and returns up to `max_count` of the `downloads` that have a source, nearest to
+/// `fast_serial`, or else to the newest or a random one.
+///
+/// Downloads that were slow only because they shared a line leave it idle when they all wait, and
+/// nothing reports that. Those of one request have adjacent serials, and often one holder.
+fn take_neighbors<'a>(
+    context: &mut Context<'_>,
+    downloads: &mut Vec<&'a mut Download>,
+    fast_serial: Option<u64>,
+    max_count: usize,
+) -> Vec<&'a mut Download> {
+    if max_count == 0 {
+        return Vec::new();
+    }
+    let serials = downloads.iter().filter(|it| it.has_source()).map(|it| it.serial);
+    let serial = fast_serial.or_else(|| match context.rng.random() {
+        true => serials.max(),
+        false => serials.choose(context.rng),
+    });
+    take_least(downloads, max_count, |it| it.has_source().then_some(it.serial.abs_diff(serial?)))
+}
+
 /// Removes and returns up to `max_count` of the `downloads` that have a rank: the least, and of
 /// equal ones the oldest.
 fn take_least<'a, Rank: Ord>(
@@ -360,6 +403,11 @@ impl Download {
     /// Returns whether the rules for slow downloads apply. The others have limits of their own.
     pub(super) fn is_deferrable(&self) -> bool {
         self.owner == Owner::User && !self.is_background
+    }
+
+    /// Returns whether the download has a probe that the user's request did not cause.
+    pub(super) fn is_old_probe(&self, now: Time) -> bool {
+        self.turn_kind == TurnKind::Probe && now - self.started_at >= NEW_DOWNLOAD_AGE
     }
 
     /// Returns whether the download needs a turn for its first circuit, and has none.

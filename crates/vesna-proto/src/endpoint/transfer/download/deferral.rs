@@ -39,9 +39,17 @@ const MIN_STREAM_GAIN: f64 = 1.5;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Contention {
     Unknown,
-    Trial { ends_at: Time, base_rate: f32 },
-    Shared { peak_rate: f32 },
-    Separate,
+    Trial {
+        ends_at: Time,
+        base_rate: f32,
+    },
+    Shared {
+        peak_rate: f32,
+    },
+    /// The stream had `rate` while the others paused.
+    Separate {
+        rate: f32,
+    },
 }
 
 /// What the slow downloads give way to.
@@ -80,8 +88,12 @@ pub(in super::super) fn defer_slow_downloads<'a>(
 
     downloads.sort_by_key(|download| download.serial);
     let mut running_count = 0;
-    for download in downloads.iter_mut().filter(|download| download.is_slower_than(now, slow_rate))
-    {
+    // A stream does not wait for the outcome of a probe that began before it.
+    let is_slow = |download: &Download| match stream_slow_rate {
+        Some(_) if download.is_old_probe(now) => download.get_attainable_rate() < slow_rate,
+        _ => download.is_slower_than(now, slow_rate),
+    };
+    for download in downloads.iter_mut().filter(|download| is_slow(download)) {
         if download.is_streamed() || (running_count < MAX_SLOW_COUNT && stream_slow_rate.is_none())
         {
             // A download whose requests have timed out uses no capacity, and so defers no other.
@@ -142,12 +154,18 @@ impl Download {
         };
         self.contention = match self.contention {
             Contention::Unknown if is_overloaded && (is_congested || is_limited) => trial,
-            // Other downloads may have started since. A slow stream defers them in any case.
-            Contention::Separate if is_overloaded && (is_congested || is_slow) => trial,
+            // Other downloads may have started on the stream's bottleneck since its trial.
+            Contention::Separate { rate }
+                if is_overloaded
+                    && (is_congested
+                        || (is_slow && MIN_STREAM_GAIN * attainable_rate < f64::from(rate))) =>
+            {
+                trial
+            }
             Contention::Trial { ends_at, base_rate } if now >= ends_at => {
                 match rate > MIN_STREAM_GAIN * f64::from(base_rate) {
                     true => Contention::Shared { peak_rate: rate as f32 },
-                    false => Contention::Separate,
+                    false => Contention::Separate { rate: rate as f32 },
                 }
             }
             Contention::Shared { peak_rate } => {
@@ -160,7 +178,8 @@ impl Download {
             // A stream that has become fast by deferring the others must go on deferring them.
             Contention::Shared { peak_rate } => (rate < AMPLE_STREAM_RATE)
                 .then_some(SHARED_RATE_SHARE * f64::from(peak_rate).min(AMPLE_STREAM_RATE)),
-            Contention::Unknown | Contention::Separate => is_slow.then_some(MIN_EXTRA_RATE),
+            Contention::Unknown => is_slow.then_some(MIN_EXTRA_RATE),
+            Contention::Separate { .. } => None,
         }
     }
 }

@@ -464,8 +464,9 @@ impl Download {
                 slow_share * context.tuning.slow_download_mbit * MBIT / CHUNK_LEN as f64;
             let rate = self.get_expected_rate(context.now);
             let remaining_s = (f64::from(progress.count_unclaimed()) / rate) as f32;
-            let is_starting =
-                self.circuits.iter().all(|it| context.now - it.opened_at < HIT_SPREAD);
+            // Most probes end in the backlog again, so a search during one would gain nothing.
+            let is_starting = self.turn_kind == TurnKind::Probe
+                || self.circuits.iter().all(|it| context.now - it.opened_at < HIT_SPREAD);
             return if rate < slow_rate && !is_starting && !self.is_deferred(context.now) {
                 SourceState::Slow { rate: rate as f32, remaining_s }
             } else {
