@@ -16,8 +16,7 @@ interrupted by a crash, and 15% are followed by one directly after their reply. 
 disk images, and restore backups on empty disks. At the end, all nodes lose power, and every recording that must be available is fetched.
 
 The driver records each request and reply. `check.py` gives each recording, device and setting a set of possible states. A command without a successful reply only adds to that set,
-so a reply violates a rule only if no possible state allows it. The seed fixes each user's random choices, but not their timing, so a run cannot be replayed exactly. For that reason,
-and since `Progress` has a timeout, CI does not run it.
+so a reply violates a rule only if no possible state allows it. The seed fixes each user's random choices, but not their timing, so a run cannot be replayed exactly.
 
 ## Promises
 
@@ -43,7 +42,7 @@ The cases are those of the 14 completed runs from seed 5 on. None was violated. 
 | Whatever was accepted, released, published or imported can be fetched in the end. | `Available` 3,617 |
 | No node exits by itself, and each start and repeated command succeeds within 180 s. | `NoCrash` 10,715, `Progress` 156,870 |
 
-It does not check full or absent disks, wrong clocks, releases by a schedule, a change of custodian, redirects and revocations, adding a passphrase, prefetching, a catalog that
+It does not check wrong clocks, releases by a daily schedule, a change of custodian, revocations, adding a passphrase, prefetching, a catalog that
 lists its maintainer's own files, or that an interrupted command is atomic. Both sides of a deposit never lose their disks at once. A file system that loses a directory's changes out of order could show more than ext4.
 
 ## Findings
@@ -93,3 +92,13 @@ After each run, `doctor.py` falsifies one real reply for each rule that had a ca
 | A stream alters one byte after its verification. | `VerifiedStream` 10 of 17 |
 | A device's removal is not saved. | `Revoked` 96 of 1,044 |
 | A custodian releases 15 s early. | At first none: it restarted so often that it put off every timed release. With a step in which the depositor goes offline instead, `NotEarly` 3 of 353. |
+
+## Full disks, absent disks and redirects
+
+These were added later, and CI now runs the workload. Any node's disk can be full for up to 20 s. Publishers keep their shares on a second disk, start without it, and redirect their links.
+A listener starts without its download disk. Two rules are new: nothing appears below an `EmptyMountPoint`, and in the end each link opens a `WholeProgramme`, with every published episode.
+
+On 311cb78, the first run violated `EmptyMountPoint` in 6 of 14 cases and `KeptDownloads` in 89 of 682. On f79cac0d, two of the first runs failed because of the new steps themselves:
+
+- The last look at a link did not wait, and a custodian that has just started puts off its releases for some seconds. It now has the same timeout as the final fetch.
+- A restore onto a full disk was refused with a clear error, and the user went on as if it had succeeded. The user now frees the disk, and repeats it.
