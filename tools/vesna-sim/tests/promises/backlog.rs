@@ -407,6 +407,34 @@ fn batch_from_a_faster_holder_is_not_stranded_behind_a_backlog() {
 }
 
 #[test]
+fn backlog_reports_no_file_of_a_holder_that_has_returned() {
+    check_seeds(3, |rng| {
+        let groups = [(40, 1_000_000, &[SLOW_HOLDER][..])];
+        let scenario = build_line(rng, (Bottleneck::Holder, 600.0), &groups);
+        let mut backlog = Backlog::start(rng, &scenario, 0);
+        backlog.network.node_mut(SLOW_HOLDER).kill();
+        backlog.network.run_for(to_duration(10.0));
+        backlog.start_downloads(0..40);
+        let count_not_found = |network: &Network| {
+            let protocol = network.node(USER).protocol().unwrap();
+            let statuses =
+                backlog.files.iter().filter_map(|it| protocol.get_download_status(&it.0));
+            statuses.filter(|status| status.stall == Some(StallReason::NotFound)).count()
+        };
+        let network = &mut backlog.network;
+        network.run_for(to_duration(60.0));
+        assert_eq!(count_not_found(network), 40);
+        network.node_mut(SLOW_HOLDER).start();
+        network.run_for(to_duration(30.0));
+        wait_until(network, 300.0, "all are found", |network| count_not_found(network) == 0);
+        for _ in 0..2000 {
+            network.run_for(to_duration(0.1));
+            assert_eq!(count_not_found(network), 0);
+        }
+    });
+}
+
+#[test]
 fn waiting_downloads_find_a_fast_holder_that_comes_online() {
     check_seeds(3, |rng| {
         let groups =

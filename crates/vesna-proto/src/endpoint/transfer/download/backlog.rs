@@ -274,6 +274,7 @@ pub(in super::super) fn serve_backlog<'a>(
         for download in downloads {
             // Only a download without a source searches, and the hit replaces a slow one.
             if kind == TurnKind::Search {
+                download.discovery.forget_failures();
                 download.sources = Vec::new();
             }
             (download.turn_kind, download.turn_end) = (kind, now + TURN_DURATION);

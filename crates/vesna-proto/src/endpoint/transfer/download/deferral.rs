@@ -89,9 +89,10 @@ pub(in super::super) fn defer_slow_downloads<'a>(
     downloads.sort_by_key(|download| download.serial);
     let mut running_count = 0;
     // A stream does not wait for the outcome of a probe that began before it.
-    let is_slow = |download: &Download| match stream_slow_rate {
-        Some(_) if download.is_old_probe(now) => download.get_attainable_rate() < slow_rate,
-        _ => download.is_slower_than(now, slow_rate),
+    let has_stream = downloads.iter().any(|download| download.is_streamed());
+    let is_slow = |download: &Download| match has_stream && download.is_old_probe(now) {
+        true => download.get_attainable_rate() < slow_rate,
+        false => download.is_slower_than(now, slow_rate),
     };
     for download in downloads.iter_mut().filter(|download| is_slow(download)) {
         if download.is_streamed() || (running_count < MAX_SLOW_COUNT && stream_slow_rate.is_none())

@@ -363,7 +363,7 @@ impl Download {
             _ if circuit_count > 0 => None,
             (_, Some(StallReason::Offline), Some(reason)) => Some(StallReason::Broken(reason)),
             (_, Some(reason), _) => Some(reason),
-            _ if self.discovery.is_unavailable() && self.sources.is_empty() => {
+            _ if self.discovery.is_unavailable() && !self.has_source() => {
                 Some(StallReason::NotFound)
             }
             (_, _, Some(reason)) => Some(StallReason::Broken(reason)),
