@@ -9,10 +9,11 @@ use vesna_proto::ContentHash;
 use super::Library;
 use super::collections::StatementBackup;
 use super::former_shares::{self, build_former_shares};
+use super::markers::list_markers;
 use super::rules::Rules;
 use super::state::{
-    BACKUP_TABLES, EXCLUSIONS, FORMER_KEYS, KEY, PUBLICATIONS, Publication, UNNAMED_DIRECTORIES,
-    WITHDRAWN_PATHS,
+    BACKUP_TABLES, EXCLUSIONS, Exclusion, FORMER_KEYS, KEY, PUBLICATIONS, Publication,
+    UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
 };
 use crate::directory::StateReader;
 use crate::publisher_key::PublisherKey;
@@ -34,9 +35,18 @@ pub struct LibraryBackup {
 }
 
 impl LibraryBackup {
-    /// Reads it from a data directory.
+    /// Reads it from a data directory, with the withdrawals that its database has refused.
     pub fn read(reader: &StateReader) -> Result<Self, Error> {
-        Self::export(reader, None)
+        let mut backup = Self::export(reader, None)?;
+        let mut changes = Changeset::default();
+        // A marker does not say whether it stands for a path or a content. The other row matches nothing.
+        for target in list_markers(reader.path()) {
+            changes.put(WITHDRAWN_PATHS, &target, &());
+            let exclusion = Exclusion { paths: vec![target], ..Exclusion::default() };
+            changes.put(EXCLUSIONS, &target, &exclusion);
+        }
+        backup.add_rows(changes);
+        Ok(backup)
     }
 
     /// Like [`Self::read`]. With a `writer`, the exclusions go there in place of the result.

@@ -92,8 +92,8 @@ impl DownloadInventory {
         Ok(Self { tombstones, ..Self::default() })
     }
 
-    /// Adds those of the tombstones of `backup` whose files are on disk without a record. This
-    /// inventory may be the older one, and a download that was deleted leaves nothing in it.
+    /// Adds those of the tombstones of `backup` whose files are on disk without a record, or may be
+    /// on an absent disk. This inventory may be the older one, and a deleted download leaves nothing in it.
     pub fn add_found_tombstones(&mut self, backup: Self) {
         let paths: HashSet<&Path> = (self.files.iter())
             .map(|file| file.record.canonical_path.as_deref().unwrap_or(&file.path))
@@ -101,8 +101,19 @@ impl DownloadInventory {
         let tombstones = backup.tombstones.iter().map(|(tombstone, _)| tombstone);
         let files = find_files(tombstones, |path| paths.contains(path), || false);
         let found: HashSet<_> = files.into_iter().flat_map(|file| file.tombstones).collect();
-        let rows = backup.tombstones.iter().filter(|(tombstone, _)| found.contains(tombstone));
-        self.tombstones.extend(rows.cloned());
+        let may_be_absent = |tombstone: &Tombstone| {
+            let is_recorded = |file: &InventoryFile| {
+                file.record.size == tombstone.size && tombstone.has_content(&file.record.hash)
+            };
+            tombstone.location.as_ref().is_some_and(|location| {
+                // A created output directory is deleted with its last download.
+                let mut directories = location.output_directory.ancestors();
+                directories.nth(location.is_output_created.into()).is_some_and(|it| !it.exists())
+            }) && !self.files.iter().any(is_recorded)
+        };
+        let mut rows = backup.tombstones.clone();
+        rows.retain(|(tombstone, _)| found.contains(tombstone) || may_be_absent(tombstone));
+        self.tombstones.append(&mut rows);
     }
 
     /// Adds the changes that store the records and the tombstones in `directory`.

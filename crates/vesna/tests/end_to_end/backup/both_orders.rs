@@ -278,3 +278,36 @@ fn backup_in_a_share_of_all_files_is_not_offered() {
     let acceptance = node.query_json(&["share", "add", "radio", "--all-files"]).pop().unwrap();
     assert_eq!(acceptance["indexed_file_count"], 1, "{acceptance}");
 }
+
+#[test]
+fn restore_keeps_a_download_of_the_backup_on_an_absent_disk() {
+    let [mut node, holder] = start_line();
+    let hash = holder.share_file("a.mp3", b"a");
+    node.write_file("disk/saved/own.mp3", b"own");
+    let [mounted, unmounted] = ["disk", "unmounted"].map(|name| node.resolve_path(name));
+    restore_across_change(&mut node, LaterSide::Backup, |node| {
+        node.wait_for_friends();
+        node.expect_success(&["get", &hash, "--output", "disk/saved/a.mp3"]);
+        fs::rename(&mounted, &unmounted).unwrap();
+    });
+    fs::rename(&unmounted, &mounted).unwrap();
+    node.expect_success(&["wipe", "--yes", "--downloads"]);
+    assert!(!mounted.join("saved/a.mp3").exists());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn restore_over_a_stopped_node_keeps_a_withdrawal_that_its_disk_has_refused() {
+    let mut node = export_to_new_home(&TestNode::start());
+    import_and_run(&mut node);
+    node.share_file("public.mp3", b"public");
+    node.share_file("private.mp3", b"private");
+    node.stop_process();
+    node.run_with_faulty_disk_and_options(&PASSPHRASE);
+    node.set_writes_failing(true);
+    node.build_command(&["share", "remove", "radio/private.mp3"]).output().unwrap();
+    node.kill();
+    node.run_from_page();
+    restore_from_page(&node, &node, json!({})).unwrap();
+    assert_eq!(count_accepted_files(&node, "radio"), 1);
+}
