@@ -1,8 +1,8 @@
 //! The owner's download limit, which friends enforce: each is told its share, and paces to it.
 //!
-//! Shares are max-min fair by recent use, and always sum to the limit. The active entry's share comes
-//! first up to [`MAX_SEARCH_SHARE`], or other friends' traffic would hide this node's files. Rates are in IP bytes per
-//! second.
+//! Shares are max-min fair by recent use, and always sum to the limit. What the active entry's
+//! searches need comes first, up to [`MAX_SEARCH_SHARE`], or other friends' traffic would hide this
+//! node's files. Its bulk has no such precedence. Rates are in IP bytes per second.
 
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,9 @@ pub(crate) const DIVISION_INTERVAL: Duration = Duration::from_secs(1);
 /// The share whose half carries an entry's summaries at over twice the peak: 256 kbit/s.
 const MAX_SEARCH_SHARE: f64 = 32_000.0;
 
+/// Beside bulk, searches stop at half of a share, so this multiple of their rate lets them grow.
+const SEARCH_RESERVE_FACTOR: f64 = 2.5;
+
 impl Links {
     /// Names the friend that brings this node the queries for its own files.
     pub fn set_active_entry(&mut self, link: Option<LinkId>) {
@@ -30,6 +33,13 @@ impl Links {
 
 /// Divides `limit` among the connected friends, and signals the shares that have changed.
 pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer]) {
+    let mut entry_search_rate = 0.0;
+    for Peer { connection, download_share: share, .. } in peers.iter_mut() {
+        if let Some(connection) = connection {
+            let rate = share.measure_search_rate(now, connection.received_search_bytes);
+            entry_search_rate += if share.is_active_entry { rate } else { 0.0 };
+        }
+    }
     let mut demands: Vec<_> = peers
         .iter_mut()
         .filter(|peer| peer.connection.is_some())
@@ -40,7 +50,9 @@ pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer])
         .collect();
     demands.sort_by(|left, right| left.0.total_cmp(&right.0));
     let (mut remainder, count) = (limit.unwrap_or_default(), demands.len());
-    let max_reserve = MAX_SEARCH_SHARE.min(remainder - MIN_FRIEND_LIMIT * (count as f64 - 1.0));
+    let max_reserve = MAX_SEARCH_SHARE
+        .min(SEARCH_RESERVE_FACTOR * entry_search_rate)
+        .min(remainder - MIN_FRIEND_LIMIT * (count as f64 - 1.0));
     let entry_index = demands.iter().position(|(_, peer)| peer.download_share.is_active_entry);
     let mut reserve = entry_index.map_or(0.0, |index| demands[index].0.min(max_reserve));
     for (index, (demand, _)) in demands.iter_mut().enumerate() {

@@ -95,6 +95,8 @@ pub(crate) struct Connection {
     is_sample_needed: bool,
     probe_receiver: ProbeReceiver,
     pub(crate) receive_rate: PeakRate,
+    /// The bytes of the search messages that have arrived.
+    pub(crate) received_search_bytes: u64,
     /// The last [`Event::RoundTrip`].
     reported_round_trip: Duration,
     /// Our address as the friend sees it.
@@ -147,6 +149,7 @@ impl Connection {
             is_sample_needed: false,
             probe_receiver: ProbeReceiver::default(),
             receive_rate: PeakRate::default(),
+            received_search_bytes: 0,
             reported_round_trip: Duration::ZERO,
             observed_address: None,
             arrival_ip: None,
@@ -487,6 +490,9 @@ impl Connection {
             self.unacked_len += read_len;
             if read_len > 0 {
                 self.liveness.record_message(now);
+            }
+            if lane == Lane::Search {
+                self.received_search_bytes += read_len as u64;
             }
             if lane == Lane::Bulk && read_len > 0 {
                 self.last_bulk_time = now;

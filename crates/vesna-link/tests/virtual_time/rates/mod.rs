@@ -202,6 +202,26 @@ fn searches_of_the_active_entry_pass_while_other_friends_fill_the_download_limit
 }
 
 #[test]
+fn bulk_of_the_active_entry_leaves_another_friend_its_share_of_the_download_limit() {
+    for limit_kbit in [200, 300] {
+        let mut star = Star::new(3, Line::FIBER, &[Line::FIBER; 2]);
+        star.network.nodes.iter_mut().for_each(|node| node.search_len = 0);
+        let download_bits_per_s = Some(limit_kbit * 1000);
+        let links = &mut star.network.nodes[0].links;
+        links.set_rate_limits(RateLimits { upload_bits_per_s: None, download_bits_per_s });
+        star.network.run_for(5.0);
+        star.network.nodes[0].links.set_active_entry(Some(star.ends[0][0].link));
+        star.set_bulk(1, 1);
+        star.network.run_for(10.0);
+        star.set_bulk(1, 2);
+        star.network.run_for(15.0);
+        for goodput_mbit in star.measure_goodput(60.0) {
+            assert_ratio(goodput_mbit * 1e3, limit_kbit as f64, 0.4, 0.55);
+        }
+    }
+}
+
+#[test]
 fn download_starts_beside_searches_that_exceed_the_download_limit() {
     let mut star = Star::new(3, Line::FIBER, &[Line::FIBER]);
     star.network.nodes[0].search_len = 0;
