@@ -18,6 +18,7 @@ a listener's `get` must give exactly the expected files, and a stranger must nei
 ## What they found
 
 - [The first link could open nothing for a week](bugs/manual-order-delays-the-first-link.md).
+- [An old copy of the recordings undid a correction](bugs/old-disk-undoes-a-correction-at-the-custodian.md).
 - `deposit files` omitted the directories, without which the files cannot be put back.
 - `get --output ~/radio/evening` saves a programme one level deeper, and `collection create ~/radio/evening` is then refused. The manual now says which directory to name.
 - A mirror of fewer than 20 recordings hides only one of a withdrawn recording and the edition that names it. That is its limit of 5%, so the test's archive is larger.

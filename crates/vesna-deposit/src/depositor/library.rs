@@ -1,6 +1,6 @@
 //! How the library and the user's commands change a manifest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vesna_proto::{ContentHash, FileKind};
 
@@ -9,6 +9,7 @@ use crate::key::ManifestKeys;
 use crate::manifest::{
     Body, Cause, DirectoryNames, ManifestEntry, Phase, RowKey, Timing, Visibility,
 };
+use crate::message::ListedRow;
 use crate::{DepositorStorage, LibraryFile, LibraryState};
 
 /// Returns the entry of `file`.
@@ -63,6 +64,50 @@ impl Replica {
         let other_hashes = Vec::from_iter(entry_hashes.filter(|it| !offered_hashes.contains(it)));
         hashes.extend(other_hashes);
         self.update_files(storage, &hashes);
+    }
+
+    /// Returns the keys of each hidden recording in the custodian's `rows` that is not hidden here,
+    /// and of the visible one that has its location there.
+    pub(super) fn list_unknown_corrections(&self, rows: &[ListedRow]) -> Vec<[RowKey; 2]> {
+        let entries = rows.iter().filter(|listed| listed.tag.is_some());
+        let entries = entries.filter_map(|listed| Some((listed.row.key, listed.row.entry()?)));
+        let mut old_keys = BTreeMap::<_, Vec<RowKey>>::new();
+        for (key, entry) in entries.clone() {
+            if entry.is_missing_recording()
+                && !self.is_missing_recording(&key)
+                && let Some(nonce) = entry.sealed_location.get_nonce()
+            {
+                old_keys.entry(nonce).or_default().push(key);
+            }
+        }
+        let visible =
+            entries.filter(|(_, it)| !it.is_list() && it.visibility == Visibility::Visible);
+        let corrections = visible.flat_map(|(new_key, entry)| {
+            let keys = entry.sealed_location.get_nonce().and_then(|nonce| old_keys.remove(&nonce));
+            keys.into_iter().flatten().map(move |old_key| [old_key, new_key])
+        });
+        corrections.collect()
+    }
+
+    /// Gives the library those of `corrections` that the merge has taken over, as after a restore.
+    /// Otherwise an old copy of a directory would be served again.
+    pub(super) fn repeat_corrections(
+        &self,
+        storage: &impl DepositorStorage,
+        corrections: &[[RowKey; 2]],
+    ) {
+        let merged = corrections.iter().filter(|[old_key, _]| self.is_missing_recording(old_key));
+        let files = Vec::from_iter(merged.filter_map(|keys| {
+            let [old, new] = keys.map(|key| self.slots.get(&key).and_then(Slot::entry));
+            Some((old?.file.hash, old?.file.size, new?.file.hash))
+        }));
+        if !files.is_empty() {
+            storage.exclude_replaced_files(&files);
+        }
+    }
+
+    fn is_missing_recording(&self, key: &RowKey) -> bool {
+        self.slots.get(key).and_then(Slot::entry).is_some_and(ManifestEntry::is_missing_recording)
     }
 
     pub(super) fn withdraw_files(

@@ -555,7 +555,9 @@ impl Session {
             self.stage = Stage::Listing(rows);
             return;
         }
+        let corrections = replica.list_unknown_corrections(&rows);
         replica.merge_rows(rows, context.is_entry);
+        replica.repeat_corrections(context.storage, &corrections);
         replica.update_all_files(context.storage);
         let keys = replica.unlisted.keys().copied();
         self.deleted_keys = keys.filter(|key| replica.slots[key].record.is_tombstone()).collect();

@@ -67,6 +67,10 @@ pub trait DepositorStorage {
     /// Returns the state of `hash`. `location` is that of its entry, or empty if it has none.
     fn look_up_file(&self, hash: &ContentHash, location: &[u8]) -> LibraryState;
 
+    /// Ends the library's offers of replaced recordings, until a command names them. Each of
+    /// `corrections` has the hash and the size of one, and the hash of its successor.
+    fn exclude_replaced_files(&self, _corrections: &[(ContentHash, u64, ContentHash)]) {}
+
     /// Returns the directory of the recording `file`, in any encoding, if that is known.
     fn find_directory(&self, file: &LibraryFile) -> Option<Vec<u8>> {
         Some(file.file.directory.as_bytes().to_vec())

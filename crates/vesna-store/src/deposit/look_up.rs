@@ -114,6 +114,10 @@ impl DepositorStorage for DepositStore {
         }
     }
 
+    fn exclude_replaced_files(&self, corrections: &[(ContentHash, u64, ContentHash)]) {
+        self.sources.library.exclude_replaced_contents(corrections);
+    }
+
     fn find_directory(&self, file: &LibraryFile) -> Option<Vec<u8>> {
         let Location { path, .. } = Location::decode(&file.location)?;
         Some(path.parent()?.as_os_str().as_encoded_bytes().to_vec())

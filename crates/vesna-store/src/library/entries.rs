@@ -89,6 +89,30 @@ impl Library {
         self.table.read().find_exclusion(hash).is_some_and(Exclusion::is_withdrawal)
     }
 
+    /// Excludes contents as their corrections did on a lost disk, and erases their entries. Each of
+    /// `corrections` has a hash, a size and the successor's hash. An unsaved exclusion applies, and
+    /// is stored later.
+    pub(crate) fn exclude_replaced_contents(
+        &self,
+        corrections: &[(ContentHash, u64, ContentHash)],
+    ) {
+        let mut transaction = self.begin_transaction();
+        let key = transaction.rules.key;
+        for &(hash, size, successor) in corrections.iter().filter(|it| it.1 > 0) {
+            let exclusion = Exclusion {
+                is_replaced: true,
+                size: Some(key.hash_size(size)),
+                successor: Some(key.hash_content(&successor)),
+                serial: transaction.serial(),
+                ..transaction.find_exclusion(&hash).unwrap_or_default()
+            };
+            transaction.exclusions.insert(hash, Some(exclusion));
+            let table = self.table.read();
+            transaction.entries.extend(table.find_entries(&hash).map(|it| (it.path.clone(), None)));
+        }
+        transaction.commit_withdrawal();
+    }
+
     /// Returns whether a correction has replaced `hash`, and no command has named it since.
     pub fn is_content_replaced(&self, hash: &ContentHash) -> bool {
         self.table.read().find_exclusion(hash).is_some_and(|exclusion| exclusion.is_replaced)

@@ -1,6 +1,7 @@
 //! A withdrawal keeps a stable link online, although the publisher's disk lacks its editions.
 
-use crate::backup::PASSPHRASE;
+use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
+use crate::deposit_commands::get_file_state;
 use crate::deposit_withdrawals::{
     CREATE_EDITION, count_stored_files, deposit_series, restore_backup, show_collection,
     wait_until_complete,
@@ -155,6 +156,50 @@ fn withdrawal_on_an_old_disk_image_keeps_later_episodes_listed() {
 }
 
 #[cfg(unix)]
+/// Releases a correction of the first episode of [`deposit_series`].
+fn release_correction(publisher: &TestNode) {
+    publisher.share_file("Эфир 1.mp3", b"cut");
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| get_file_state(publisher, &blake3::hash(b"cut").to_string()) == "released");
+    wait_until_complete(publisher);
+}
+
+/// Asserts that only the correction is served, until a command names the original.
+fn assert_correction_holds(publisher: &TestNode, stranger: &TestNode) {
+    let [original, correction] = [&b"first"[..], b"cut"].map(|it| blake3::hash(it).to_string());
+    wait_until(|| publisher.expect_success(&["deposit", "files"]).contains(&correction));
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_until_complete(publisher);
+    let results = stranger.expect_success(&["search", "эфир", "--json"]);
+    assert!(results.contains(&correction) && !results.contains(&original), "{results}");
+    publisher.expect_success(&["share", "add", "radio/Эфир 1.mp3"]);
+    wait_until(|| get_file_state(publisher, &original) == "released");
+}
+
+#[test]
+fn old_disk_image_does_not_undo_a_correction() {
+    let [mut publisher, custodian, stranger] = start_line();
+    deposit_series(&publisher, &custodian);
+    undo_on_disk(&mut publisher, release_correction);
+    publisher.write_file("radio/Эфир 1.mp3", b"first");
+    publisher.run(&[]);
+    assert_correction_holds(&publisher, &stranger);
+}
+
+#[test]
+fn old_copy_that_is_shared_before_the_custodian_connects_does_not_undo_a_correction() {
+    let [mut publisher, custodian, stranger] = start_line();
+    deposit_series(&publisher, &custodian);
+    let mut restored = export_to_new_home(&publisher);
+    release_correction(&publisher);
+    publisher.kill();
+    import_and_run(&mut restored);
+    share_series(&restored);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
+    assert_correction_holds(&restored, &stranger);
+}
+
 #[test]
 fn offline_withdrawal_on_an_old_disk_image_keeps_released_and_waiting_editions() {
     let [mut publisher, mut custodian, stranger] = start_line();

@@ -297,6 +297,22 @@ fn lost_disk_with_a_custodian() {
     assert_recovered_programme(&mut network, &link);
 }
 
+#[test]
+fn lost_disk_with_a_custodian_and_an_old_copy_of_the_recordings() {
+    let mut network = Network::start();
+    let link = lose_disk_with_a_custodian(&mut network);
+    network.anna.write_file("radio/1991/interview.mp3", b"interview");
+    write_episodes(&network.anna, &[FIRST, SECOND, THIRD, SCHEDULED]);
+    let output = network.anna.build_command(&["share", "add", "radio"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    network.wait_for_deposit();
+    network.assert_unreachable(&link, &[("", SECOND.1), THIRD, SCHEDULED]);
+
+    write_episodes(&network.anna, &[CORRECTED]);
+    assert_eq!(publish_again(&network, true), link);
+    assert_recovered_programme(&mut network, &link);
+}
+
 /// Lets the colleague list `link` in a catalog that Boris mirrors, and returns the catalog's link.
 fn create_catalog(network: &Network, link: &str, copy_count: u64) -> (String, Procedure) {
     let mut procedure = Procedure::read("publishing.md", "Maintain a catalog");
