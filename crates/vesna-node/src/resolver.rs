@@ -10,8 +10,8 @@ use std::time::Duration;
 use vesna_proto::{ContentHash, FileInfo, LinkId, Protocol, SearchId, SearchState, Time};
 use vesna_store::{Announcement, Resolution, StableLink, Store};
 
-/// With half of the network offline, 95% of the hits take less than 5.5 s.
-const ROUND_DURATION: Duration = Duration::from_secs(8);
+/// A newer edition or a revocation whose first hit is lost arrives only for the second query.
+const ROUND_DURATION: Duration = vesna_proto::CONFIRMATION_TIMEOUT;
 
 /// One for each key of the longest chain.
 const MAX_ROUND_COUNT: usize = 4;

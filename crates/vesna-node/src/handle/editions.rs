@@ -37,7 +37,7 @@ pub struct FetchedCollection {
 }
 
 impl Handle {
-    /// Searches for the newest valid edition of `link`. That takes 8 s, and as long again for each
+    /// Searches for the newest valid edition of `link`. That takes 11 s, and as long again for each
     /// redirect that this node did not know.
     pub fn resolve_link(&self, link: StableLink) -> Reply<Resolved> {
         self.run_procedure(|handle| {

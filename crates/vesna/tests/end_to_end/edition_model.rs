@@ -17,7 +17,7 @@ use crate::edition_files::{DIRECTORY, publish_edition};
 use crate::harness::{TestNode, start_line, wait_until};
 
 const SEED_COUNT: u64 = 6;
-/// Each edition after the first waits about 8 s for the lookup of its stable link.
+/// Each edition after the first waits about 11 s for the lookup of its stable link.
 const EDITION_COUNT: usize = 5;
 const NAME_COUNT: usize = 16;
 

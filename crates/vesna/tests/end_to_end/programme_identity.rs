@@ -260,7 +260,7 @@ fn link_opens_the_edition_that_is_signed_during_its_lookup() {
         let link = editions::get_stable_link(&publish_episode(publisher, "1.mp3"));
         let mut command = listener.build_command(&[&command[..], &[&link, "--json"]].concat());
         let process = command.stdout(Stdio::piped()).spawn().unwrap();
-        // The lookup takes 8 s. A slow machine may miss it, and then shows less.
+        // The lookup takes 11 s. A slow machine may miss it, and then shows less.
         std::thread::sleep(std::time::Duration::from_secs(4));
         publish_episode(publisher, "2.mp3");
         let output = process.wait_with_output().unwrap();

@@ -373,6 +373,23 @@ fn holder_is_found_whenever_its_active_entry_is_killed() {
 }
 
 #[test]
+fn slow_holder_whose_entry_is_killed_answers_within_the_round_of_a_lookup() {
+    for holdings in [&[(4, 0..1)][..], &[(4, 0..1), (5, 1..2)]] {
+        check_seeds(16, |rng| {
+            let scenario = build_holdings(rng, &DIAMOND, holdings);
+            let mut network = start_observed_network(rng, &scenario, |_| false);
+            set_entries(&mut network, 4, &[2, 3], &[]);
+            repeat_hits(&mut network, 4, 1.0, 1);
+            network.run_until(to_duration(START_S));
+            let active = network.node(4).get_active_entry().unwrap();
+            network.node_mut(active).kill();
+            network.run_for(vesna_proto::CONFIRMATION_TIMEOUT);
+            assert_eq!(get_outcome(&network).0, holdings.len());
+        });
+    }
+}
+
+#[test]
 fn hits_that_a_killed_relay_has_lost_are_sent_again() {
     check_seeds(4, |rng| {
         let links = [(0, 1), (1, 2), (1, 3), (3, 4)];

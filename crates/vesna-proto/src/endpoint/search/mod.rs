@@ -15,6 +15,7 @@ mod responder;
 mod searcher;
 
 pub(crate) use list_server::ListServer;
+pub use paging::CONFIRMATION_TIMEOUT;
 pub(crate) use responder::Responder;
 pub(crate) use searcher::Searcher;
 pub use searcher::{MAX_SEARCH_LEN, SearchError};

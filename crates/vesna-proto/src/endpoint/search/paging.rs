@@ -88,6 +88,10 @@ const MAX_LATENCY: Duration = Duration::from_secs(8);
 /// both. It covers the delay of a hit and the link timeout of 5 s, after which a dead friend is replaced.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(6300);
 
+/// The time from the start of a search in which the hits of its second query arrive, if a hit takes 2.7 s.
+pub const CONFIRMATION_TIMEOUT: Duration =
+    CONFIRMATION_DELAY.saturating_add(PAGE_SPREAD).saturating_add(Duration::from_millis(2700));
+
 #[derive(Default)]
 struct Round {
     query_id: QueryId,
