@@ -1,4 +1,4 @@
-# Budgets omitted matches from complete lists (a limit of the design)
+# Budgets omitted matches from complete lists
 
 **Found by** an independent test of the core, which showed the first two rows, and by a review of every limit on hits. Without any fault,
 lists were `complete` and short, or empty.
@@ -34,3 +34,9 @@ files is complete one round later, at least 5.5 s. A throttled hit usually shows
 can [learn that already](stranger-links-files.md) by using up the same budget.
 
 **Test.** `omissions.rs` in the simulator's promises. Its `known_issue_` tests show what stays open.
+
+## The later fix
+
+[A second query confirms every list](../confirming-a-search.md). It has a new key, and so other tags, and a holder keeps a budget for it. Of 200 real searches for a common word on
+256 kbit/s, 5 were whole and 195 `incomplete`; their hits would need twice that line. The tests are `holder_of_many_matches_answers_every_search_for_a_common_word` and
+`saturated_holder_answers_the_confirmation_that_a_user_asks_for`.

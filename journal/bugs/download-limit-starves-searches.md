@@ -1,4 +1,4 @@
-# A download limit hid a node's files while most of it was unused (a limit of the design)
+# A download limit hid a node's files while most of it was unused
 
 **Found by** an independent record of clients' requests, checked against the promises.
 
@@ -21,3 +21,11 @@ A relay must receive the flood too. Neither was measured again on real processes
 **Test.** `unused_download_limit_goes_to_the_friend_that_sends_searches`, which delivered 81% before;
 `steady_download_leaves_the_unused_limit_to_idle_friends`, which fails on the first attempt; 
 `searches_pass_beside_idle_friends_under_a_small_download_limit`, the former known issue; and `download_starts_beside_searches_that_exceed_the_download_limit`.
+
+## The later fix
+
+A relay's limit was divided equally among friends that all send the flood, so its entry's summaries were dropped. The active entry's share now has a reserve. In virtual time, with nine
+friends and 200 kbit/s, 138 of 601 messages of the entry arrived before, and at least 98% after. A real relay with 120 kbit/s and six friends missed 3 of 10 searches at 160 a second, and then none,
+in one run each. The test is `searches_of_the_active_entry_pass_while_other_friends_fill_the_download_limit`.
+
+A limit below the rate of the summaries themselves stays open: 15 bytes for each query are 48 kbit/s at the peak. Fewer would need a table of the client's files at its entry.

@@ -1,4 +1,4 @@
-# A holder missed searches while its entry changed (a limit of the design)
+# A holder missed searches while its entry changed
 
 ## Found
 
@@ -29,3 +29,8 @@ change from a fallback takes 0.6 s. A link that takes longer to time out also ou
 
 In the simulator's `completeness.rs`, `repetition_reaches_a_holder_whose_active_entry_was_killed`. Before, the search found nothing.
 `known_issue_holder_whose_active_entry_is_killed_misses_a_search` and `known_issue_holder_whose_entry_returns_misses_a_search` show the rest.
+
+## The later fix
+
+[A second query confirms every list](../confirming-a-search.md). The tests are `holder_is_found_whenever_its_active_entry_is_killed` and
+`holder_is_found_whenever_its_chosen_entry_replaces_its_fallback`.

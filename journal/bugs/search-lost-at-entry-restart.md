@@ -1,4 +1,4 @@
-# A search whose query was lost was complete and empty (a limit of the design)
+# A search whose query was lost was complete and empty
 
 **Found by** an independent check of clients' histories. A search that waited for its entry's restart was `complete` with no result in
 21 of 40 runs. A saturated relay that dropped the query gave the same answer.
@@ -34,3 +34,8 @@ and a single loss at more than 200 queries a second.
 **Tests.** In the simulator's `completeness.rs`: `search_that_waits_for_its_entry_finds_holders_that_reconnect_later`,
 `search_that_loses_its_only_hit_is_repeated` and `sample_through_a_congested_relay_is_checked`. Each was `Complete` with too few files
 before. `known_issue_lost_hit_of_a_holder_with_few_matches_is_not_noticed` and `known_issue_killed_relay_loses_hits` show the rest.
+
+## The later fix
+
+[A second query confirms every list](../confirming-a-search.md). It ends the single losses above. The tests are `list_is_whole_whichever_single_hit_is_lost`,
+`hits_that_a_killed_relay_has_lost_are_sent_again` and `busy_network_confirms_a_list_only_on_request`.

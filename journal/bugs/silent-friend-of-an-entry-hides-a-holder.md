@@ -1,4 +1,4 @@
-# A holder misses searches while its entry's other friends are silent (a limit of the design)
+# A holder missed searches while its entry's other friends were silent
 
 **Found by** an independent check of clients' histories.
 
@@ -15,3 +15,8 @@ sign of the loss](search-lost-at-entry-restart.md).
 **Cost.** None.
 
 **Test.** `known_issue_holder_misses_a_search_while_its_entrys_other_friends_are_silent`.
+
+## The later fix
+
+[A second query confirms every list](../confirming-a-search.md). It leaves after the dead link has timed out. The test is
+`holder_is_found_after_the_only_other_friend_of_its_entry_has_died`. On real nodes, 4 of 4 runs found both files.

@@ -56,3 +56,5 @@ result when the test ends, a few seconds after their second search. The cause is
 
 Expected to fail: `known_issue_slow_holder_misses_searches_at_the_peak` (80%), and
 `known_issue_fetches_behind_a_slow_hop_find_nothing` (366 of 2,000 at fb2d487; from 200 on, its failure is no longer the expected one).
+
+Answering only second queries [gained nothing](../confirming-a-search.md#a-second-query-at-the-peak). Such a search now ends `incomplete`, and the holder answers its continuation first.
