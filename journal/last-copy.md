@@ -21,8 +21,8 @@ On 30 real processes on loopback, each with a file, and a modified observer with
 
 None of the 1,920 hits for two routes differed in its route and its link.
 
-A small network is the observer's best case, since the flood reaches all of the entry's friends within the delay. On 600 simulated nodes, the benchmark's `two-routes` finds 28 and 24% of the entries (seeds 1 and 2), where the
-adaptive delays of `holders` find 81 and 62%. So the published figures were not too low.
+A small network is the observer's best case, since the flood reaches all of the entry's friends within the delay. On 600 simulated nodes, the benchmark's `two-routes` finds 28, 24 and 9% of the entries (seeds 1 to 3), where the
+adaptive delays of `holders` find 81, 62 and 39%. So the published figures were not too low.
 
 ## Attempts
 

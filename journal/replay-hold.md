@@ -41,6 +41,19 @@ On 30 real processes with an observer that replays a query to one entry five tim
 
 So an answer shows that a holder and its entry have both upgraded, and not which entry that is. Any change of an endpoint's behaviour divides the holders in that way.
 
+## The anonymity benchmark
+
+On 600 nodes, seeds 1, 2 and 3, before and after this change and the endpoint's errors. The figures vary as much between seeds as between versions.
+
+| % | Before | After |
+| --- | --- | --- |
+| A friend names a searcher; a downloader | 0; 0 | 0; 0 |
+| A friend names a source | 0.43, 0.44, 0.38 | 0.51, 0.44, 0.44 |
+| Late delivery finds a holder's entry | 66, 51, 49 | 81, 62, 39 |
+| The same, less the wrong guesses | 42, 38, 24 | 38, 43, 24 |
+| A friend names a holder by its own download | 3.1, 7.2, 4.4 | 2.3, 8.4, 6.0 |
+| The same, with the entry granted | 12, 15, 16 | 10, 14, 12 |
+
 ## What remains
 
 These replays still mark an entry's clients. None gives more than [the last copy of a new query](late-delivery.md), which needs no wait.

@@ -8,4 +8,8 @@
 
 **Fix.** The flooder runs six nodes, whose searches last 2 s. The checker takes several nodes for one flooder only where it would otherwise have demanded no recall at all.
 
-**Result.** Simulated on 40 nodes without copies (`flooder --nodes 40 --duration-s 70 --measure-from-s 10 --fetch-load 0`), recall during the flood is 92 to 93%, where one node had left 97 to 100%.
+**Result.** Simulated on 40 nodes without copies (`flooder --nodes 40 --duration-s 70 --measure-from-s 10 --fetch-load 0`), recall during the flood is 92 to 93%, where one node had left 97 to 100%. That misses the
+checker's 95% in those seconds. With `--mirrors placed` it is 100%, but broad searches then get 79% of their expected results. Each is one seed.
+
+One run of real processes proves nothing: it had debug builds on a machine at 99% CPU, and a harness that was 2.9 s late. Its recall beside the flooder was 88%, and it violated `PunctualHarness`, `Recall` and `BoundedNodes`.
+So 99% beside a flooder is still not shown.

@@ -14,7 +14,7 @@ A study argued that six defects cannot be fixed at a tolerable cost. A model tha
 ## The line
 
 The argument: a friend can fill the queue in the provider's equipment, so any reply that crosses the line shows the delay to the other end. The experiment `downloader-full-downlink`, now in the benchmark,
-flagged 44 of 50 downloads of 0.3 Mbit/s without fiber, and none of 56 controls.
+flagged 44 of 50 downloads of 0.3 Mbit/s without fiber, and none of 56 controls. On another seed and 300 nodes, we got 8 of 8 and none of 8.
 
 The study missed one defence. An endpoint could react at a fixed time after its entry *sent* a cell, which absorbs any delay below that time. The experiment only adds a buffer's delay, so it would flag nobody.
 But a friend with a faster line than the user's can also cause loss for many seconds, and no fixed time absorbs that. Each round trip would also grow by the buffer, and pings would be unaffected. So the conclusion
