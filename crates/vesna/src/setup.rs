@@ -242,7 +242,7 @@ fn open_replaced_state(
 }
 
 /// Replaces the running `node` by the one in `upload`, whose passphrase is `passphrase`. Once `node`
-/// is stopped, `successor` gets the restored node, or after a failure the former one.
+/// is stopped by `stop_node`, `successor` gets the restored node, or after a failure the former one.
 pub(crate) fn restore_running_node(
     data_directory: &Path,
     node: &Handle,
@@ -250,6 +250,7 @@ pub(crate) fn restore_running_node(
     upload: &BackupUpload,
     passphrase: Option<&str>,
     successor: &mut Option<Node>,
+    stop_node: impl FnOnce() -> Result<(), vesna_node::Error>,
 ) -> Result<()> {
     let listen = node.get_status().wait()?.listen;
     let mut plan = plan_restore(data_directory, upload, passphrase, Some(listen.port()))?;
@@ -266,7 +267,7 @@ pub(crate) fn restore_running_node(
         ReplacedState::Readable(&reader)
     };
     let former_config = Config { listen, ..node.get_config().wait()? };
-    node.shut_down().wait()?;
+    stop_node()?;
 
     let new_passphrase = upload.get_new_passphrase().or(passphrase).unwrap_or_default();
     match plan.apply(data_directory, new_passphrase, replaced) {

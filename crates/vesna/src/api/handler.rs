@@ -15,6 +15,7 @@ use futures_util::{Stream, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vesna_node::{Handle, Node};
+use vesna_store::DownloadInventory;
 
 use super::error::{ApiError, RequestError};
 use super::gateway::Gateway;
@@ -36,6 +37,8 @@ pub(super) struct AppState {
     pub(super) successor: tokio::sync::Mutex<Option<Node>>,
     /// Why `successor` has not started, although a request has stopped `node`.
     pub(super) restart_error: tokio::sync::Mutex<Option<vesna_node::Error>>,
+    /// The downloads of `node`, for a wipe after [`Self::stop_for_rewrite`].
+    pub(super) last_inventory: tokio::sync::Mutex<Option<DownloadInventory>>,
     pub(super) guard: Arc<Guard>,
     pub(super) devices: Arc<Gateway>,
 }
@@ -50,6 +53,21 @@ pub(super) enum WipeStage {
 }
 
 impl AppState {
+    /// Stops the node for a request that rewrites its directory, and keeps its list of downloads. A
+    /// wipe during the rewrite destroys the stored one first. It blocks.
+    pub(super) fn stop_for_rewrite(&self) -> Result<(), vesna_node::Error> {
+        let records = self.node.get_download_records().wait()?;
+        let store_inventory = || {
+            let inventory = records.export_inventory();
+            *self.last_inventory.blocking_lock() = Some(inventory);
+        };
+        store_inventory();
+        self.node.shut_down().wait()?;
+        // A download may have ended during the stop.
+        store_inventory();
+        Ok(())
+    }
+
     /// Resolves with the result of `future`, or with `None` once a wipe has ended, since the node or
     /// another request may hang.
     pub(super) async fn wait_unless_wiped<T>(&self, future: impl Future<Output = T>) -> Option<T> {

@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use vesna_node::Node;
-use vesna_store::{DownloadInventory, Spool};
+use vesna_store::{DownloadInventory, DownloadRecords, Spool};
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
@@ -90,7 +90,7 @@ async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> J
             }
             Err(error) => return Err(error.into()),
         }
-        app.node.shut_down().wait()?;
+        app.stop_for_rewrite()?;
         let result =
             current.map_or_else(|| vesna_node::add_passphrase(&directory, &new), |_| Ok(()));
         let passphrase = vesna_store::has_passphrase(&directory).then_some(new.as_str());
@@ -149,8 +149,19 @@ fn stream_backup(content: Spool) -> Response {
 }
 
 async fn list_saved_files(app: App) -> JsonResult<DownloadInventory> {
-    let records = app.node.get_download_records().await?;
-    run_to_completion(move || Ok(records.export_inventory())).await
+    let records = app.node.get_download_records().await;
+    run_to_completion(move || export_inventory(&app, records)).await
+}
+
+/// Returns the downloads in `records`, or the last ones of a node that has stopped for a rewrite.
+fn export_inventory(
+    app: &AppState,
+    records: Result<Arc<DownloadRecords>, vesna_node::Error>,
+) -> Result<DownloadInventory, ApiError> {
+    match records {
+        Ok(records) => Ok(records.export_inventory()),
+        Err(error) => Ok(app.last_inventory.blocking_lock().clone().ok_or(error)?),
+    }
 }
 
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<WipeReport> {
@@ -180,7 +191,7 @@ impl RunningWipe {
         // The rest of the wipe tries again, and reports a failure.
         let _ = vesna_store::destroy_keys(directory);
         let read_files = || match app.node.get_download_records().wait_timeout(INVENTORY_TIMEOUT) {
-            Some(result) => Ok(result?.export_inventory()),
+            Some(records) => export_inventory(app, records),
             None => Err(ApiError::io("wiped, but no download is deleted, since the node hangs")),
         };
         let files = request.delete_downloads.then(read_files);

@@ -99,6 +99,7 @@ impl Server {
             wipe_stage: Default::default(),
             successor: Mutex::default(),
             restart_error: Mutex::default(),
+            last_inventory: Mutex::default(),
             guard: Arc::clone(&self.guard),
         });
         let router = self.wrap_router(build_router(Arc::clone(&state)));

@@ -175,7 +175,13 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
                 (request.get_passphrase(), &mut app.successor.blocking_lock());
             let is_locked = app.guard.is_page_locked();
             setup::restore_running_node(
-                &directory, &app.node, is_locked, backup, passphrase, successor,
+                &directory,
+                &app.node,
+                is_locked,
+                backup,
+                passphrase,
+                successor,
+                || app.stop_for_rewrite(),
             )
             .map_err(convert_error)?;
         } else {

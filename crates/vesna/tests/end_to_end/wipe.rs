@@ -236,11 +236,15 @@ fn wipe_during_the_start_of_an_encrypted_node_fails_without_the_passphrase() {
     assert_eq!(list_saved_names(&node), ["a.mp3"]);
 }
 
-/// Runs `test` while a restore has stopped the encrypted node and rewrites its directory. The restore
+/// Runs `test` while a restore rewrites the directory of an encrypted node with a download. The restore
 /// waits for the lock that `test` gets. Returns the node, and the result of the restore.
 fn run_during_rewrite(test: impl FnOnce(&TestNode, fs::File)) -> (TestNode, anyhow::Result<()>) {
-    let mut node = export_to_new_home(&TestNode::start());
-    import_and_run(&mut node);
+    let [mut node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    export_to_new_home(&node);
+    node.stop_process();
+    node.expect_success(&["passphrase", "--new-passphrase-file", PASSPHRASE[1]]);
+    node.run(&PASSPHRASE);
     node.expect_success(&["status"]);
     let lock_file = fs::File::create(node.resolve_path("data/passphrase.lock.vesna")).unwrap();
     lock_file.lock().unwrap();
@@ -256,14 +260,17 @@ fn run_during_rewrite(test: impl FnOnce(&TestNode, fs::File)) -> (TestNode, anyh
 #[test]
 fn page_wipe_overwrites_the_keys_while_a_request_rewrites_the_directory() {
     let (mut node, result) = run_during_rewrite(|node, lock_file| {
-        let (client, request) = (connect_client(node), json!({ "delete_downloads": false }));
+        let (client, request) = (connect_client(node), json!({ "delete_downloads": true }));
+        let inventory: serde_json::Value = client.get("wipe").unwrap();
+        assert!(inventory.to_string().contains("a.mp3"), "{inventory}");
         let wipe = thread::spawn(move || client.post::<serde_json::Value>("wipe", &request));
         for path in ["data/passphrase.vesna", "data/staging.vesna/passphrase.vesna"] {
             let is_erased = |content: Vec<u8>| content.iter().all(|&byte| byte == 0);
             wait_until(|| fs::read(node.resolve_path(path)).map_or(true, is_erased));
         }
         drop(lock_file);
-        wipe.join().unwrap().unwrap();
+        assert_eq!(wipe.join().unwrap().unwrap()["deleted_count"], 1);
+        assert!(!node.resolve_path("saved/a.mp3").exists());
     });
     assert!(result.is_err());
     node.wait_for_exit();

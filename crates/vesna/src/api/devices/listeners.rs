@@ -97,6 +97,7 @@ impl Listener {
             data_directory: Default::default(),
             successor: Default::default(),
             restart_error: Default::default(),
+            last_inventory: Default::default(),
             guard: Arc::clone(&app.guard),
             devices: Arc::clone(&app.devices),
         });
