@@ -370,7 +370,9 @@ fn add_other_name(result: &mut SearchResult, other: &FileInfo) {
         result.other_names.push(other_path);
     }
     // Beside a publisher's name, a stranger's text would pass as the publisher's.
-    result.other_names.retain(|name| *name != path && result.publisher.is_none());
+    result.other_names.retain(|name| result.publisher.is_none() && *name != path);
+    // A holder that sends no directory names has no other name for it.
+    result.other_names.retain(|name| *name != result.file.name);
     result.other_names.truncate(MAX_OTHER_NAME_COUNT);
 }
 
@@ -418,6 +420,20 @@ mod tests {
         assert_eq!(result.other_names, [""; 0]);
         results.add_hit(create_hit(0, "Сахаров, подделка", 1));
         assert!(!results.has_changes());
+    }
+
+    #[test]
+    fn own_name_without_its_directory_is_no_other_name() {
+        let mut results = Results::new(Query::parse("Сахаров"));
+        for directory in ["1975", "", "Архив"] {
+            let mut hit = create_hit(0, "Сахаров", 1);
+            hit.file =
+                FileInfo { directory: directory.into(), ..FileInfo::clone(&hit.file) }.into();
+            results.add_hit(hit);
+        }
+        let [result] = &list_changes(&mut results)[..] else { panic!("expected one result") };
+        assert_eq!(result.file.directory, "1975");
+        assert_eq!(result.other_names, ["Архив/Сахаров"]);
     }
 
     /// Returns the paths and the gap count of a list whose hits are pairs of a file and its path.

@@ -33,6 +33,22 @@ fn open_large_catalog(planned_gb: &str) -> ([TestNode; 2], String) {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the total")]
+fn known_issue_browse_total_omits_unknown_durations() {
+    let [maintainer, listener] = start_line();
+    let link = create_catalog(&maintainer);
+    let lines = [60_u8, 0].map(|duration_s| {
+        let (hash, name) = (blake3::hash(&[duration_s]).to_string(), format!("{duration_s}.mp3"));
+        json!({ "hash": hash, "name": name, "directory": "A", "size": 1, "duration_s": duration_s })
+    });
+    maintainer.write_file("files.jsonl", format!("{}\n{}\n", lines[0], lines[1]).as_bytes());
+    maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    let row = listener.query_json(&["browse", &link]).remove(0);
+    assert_eq!(row["file_count"], 2);
+    assert_ne!(row["duration_s"], 60, "known issue: the total of two files is that of one");
+}
+
+#[test]
 fn mirror_serves_the_index_and_a_withdrawn_name_leaves_it() {
     let [mut maintainer, mirror, listener] = start_line();
     let link = create_catalog(&maintainer);
