@@ -98,7 +98,10 @@ After each run, `doctor.py` falsifies one real reply for each rule that had a ca
 These were added later, and CI now runs the workload. Any node's disk can be full for up to 20 s. Publishers keep their shares on a second disk, start without it, and redirect their links.
 A listener starts without its download disk. Two rules are new: nothing appears below an `EmptyMountPoint`, and in the end each link opens a `WholeProgramme`, with every published episode.
 
-On 311cb78, the first run violated `EmptyMountPoint` in 6 of 14 cases and `KeptDownloads` in 89 of 682. On f79cac0d, two of the first runs failed because of the new steps themselves:
+On 311cb78, the first run violated `EmptyMountPoint` in 6 of 14 cases and `KeptDownloads` in 89 of 682. On f79cac0d, three of the first six runs failed because of the workload itself:
 
 - The last look at a link did not wait, and a custodian that has just started puts off its releases for some seconds. It now has the same timeout as the final fetch.
 - A restore onto a full disk was refused with a clear error, and the user went on as if it had succeeded. The user now frees the disk, and repeats it.
+- A restored depositor did not publish again what had waited at its backup, as the manual says, so two episodes stayed offline. It now does. Until then, `collection create` signs an edition without them.
+
+In those runs, every redirect was refused for want of an exported key, which only a look at the history showed. The summary now counts the successful ones.

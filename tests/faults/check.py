@@ -312,6 +312,7 @@ def main() -> int:
     faults = ["kill", "power loss", "pause", "isolate", "rollback", "damage"]
     faults += ["empty disk", "full disk", "absent disk"]
     counts = {name: sum(event.operation.endswith(name) for event in events) for name in faults}
+    counts["redirect"] = sum(event.operation == "redirect" and event.is_ok for event in events)
     print(f"{len(events)} events; {counts}")
     for rule, count in sorted(case_counts.items()):
         print(f"{rule:16} {count:7} cases {len(violations[rule]):5} violations")

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from actor import Actor, Recording, probe_targets, programme_links, query_api, query_rows
-from cluster import ROOT, Disk, Node, describe_body, record_event, wait_until
+from cluster import PASSPHRASE_PATH, ROOT, Disk, Node, describe_body, record_event, wait_until
 from history import Event
 
 # Fewer than the redirects that a lookup follows.
@@ -63,7 +63,10 @@ class Publisher(Actor):
 
     def redirect_links(self) -> None:
         self.redirect_count += 1
-        self.try_command("", [], "publisher", "redirect")
+        path = ROOT / f"{self.node.name}-{self.generate_word()}.key"
+        options = ["--key-passphrase-file", PASSPHRASE_PATH, *self.node.passphrase_options]
+        self.node.run_command("publisher", "export", path, *options)
+        self.try_command("redirect", [], "publisher", "redirect")
 
     def add_file(self) -> Recording:
         recording = self.create_recording(self.share / self.random.choice(["", "tapes", "news"]))
@@ -246,6 +249,7 @@ class Depositor(Publisher):
         super().__init__(seed, node)
         self.custodian = custodian
         self.only_copies: list[Recording] = []
+        self.restored_hashes: set[str] = set()
         # For each node: when it was saved, the copy or backup, and its passphrase's options.
         self.snapshots: dict[Node, tuple[float, Path, list[str | Path]]] = {}
 
@@ -392,6 +396,8 @@ class Depositor(Publisher):
                     node.start()
             else:
                 self.import_backup(node, path)
+                rows = query_api(self.node, "GET /api/publications")["publications"]
+                self.restored_hashes |= {row["hash"] for row in rows if row["stage"] == "restored"}
             if node is self.custodian:
                 self.only_copies = []
                 if not path.is_dir():
@@ -411,12 +417,16 @@ class Depositor(Publisher):
             self.sign_programme()
 
     def finish(self) -> None:
+        super().finish()
+        # The manual says to publish again what waited at the backup.
+        for episode in self.episodes:
+            if episode.hash in self.restored_hashes:
+                self.confirm_command("", [], "publish", episode.path, "--at", "now")
         self.wait_for_custodian()
         self.release_files()
         self.wait_for_custodian()
         for recording in self.only_copies:
             self.recover_file(recording)
-        super().finish()
 
 
 def has_hidden_copy(mirror: Node) -> bool:
