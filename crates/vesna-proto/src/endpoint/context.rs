@@ -144,11 +144,17 @@ impl Context<'_> {
         self.router.derive_hops(Role::Source, group.as_bytes(), self.tuning)
     }
 
-    /// Adds the proof of work to `body`, and hands it to the active entry, if there is one.
+    /// Adds the proof of work to `body`, and hands it to `entry`, or else to the active one, if
+    /// there is one.
     ///
     /// Returns its ID, that entry, and the virtual hops on the paths of its hits.
-    pub(crate) fn flood(&mut self, mut body: QueryBody) -> Option<(QueryId, LinkId, VirtualHops)> {
-        let (link, target) = (self.entries.get_active()?, self.entries.get_work_target(self.now)?);
+    pub(crate) fn flood(
+        &mut self,
+        mut body: QueryBody,
+        entry: Option<LinkId>,
+    ) -> Option<(QueryId, LinkId, VirtualHops)> {
+        let link = entry.or(self.entries.get_active())?;
+        let target = self.entries.get_work_target(self.now, link)?;
         let id = self.work.add_work(self.now, &mut body, target, self.rng);
         let hops = self.router.derive_hops(Role::Downloader, &body.target.0, self.tuning);
         let route = self.router.start_query_route(id, link, &hops);

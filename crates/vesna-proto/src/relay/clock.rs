@@ -8,6 +8,9 @@ use crate::time::WallClock;
 use crate::wire::{EPOCH_S, to_epoch};
 use crate::{LinkId, Time};
 
+/// The error of a clock up to which every entry summarizes the queries that it dates.
+const MAX_HARMLESS_ERROR_S: u64 = 1200;
+
 #[derive(Default)]
 pub(super) struct NetworkClock {
     pub(super) own: WallClock,
@@ -35,6 +38,18 @@ impl NetworkClock {
         let mut times: Vec<u64> = clocks.map(|clock| clock.read(now)).collect();
         let middle = times.len() / 2;
         *times.select_nth_unstable(middle).1
+    }
+
+    /// Returns the clock of the friend on `link`, if it is far from the own one and nearer to the median.
+    ///
+    /// Other friends thus choose between two clocks of which one is useless, and cannot mark a query
+    /// with a date of their own.
+    pub(super) fn find_correcting_clock(&self, now: Time, link: LinkId) -> Option<WallClock> {
+        let &(_, clock) = self.friends.iter().find(|(other, _)| *other == link)?;
+        let (friend_s, own_s) = (clock.read(now), self.own.read(now));
+        let is_nearer = |median_s: u64| friend_s.abs_diff(median_s) < own_s.abs_diff(median_s);
+        (friend_s.abs_diff(own_s) > MAX_HARMLESS_ERROR_S && is_nearer(self.get_unix_time(now)))
+            .then_some(clock)
     }
 
     /// Returns whether `epoch` is within `tolerance` of the own clock, or of half of the friends'.
@@ -89,6 +104,20 @@ mod tests {
             let clock = create_clock(0, &vec![UNIX_S; friend_count]);
             assert_eq!(clock.get_unix_time(Time::ZERO), UNIX_S);
             assert!(accepts(&clock, UNIX_S));
+        }
+    }
+
+    #[test]
+    fn first_friends_clock_corrects_only_a_far_one_that_the_median_contradicts() {
+        const WRONG_S: u64 = UNIX_S + DAY_S;
+        for (own_s, friend_times_s, expected) in [
+            (WRONG_S, &[UNIX_S, UNIX_S][..], Some(UNIX_S)),
+            (UNIX_S, &[WRONG_S, UNIX_S], None),
+            (UNIX_S, &[UNIX_S + 600, WRONG_S, WRONG_S], None),
+        ] {
+            let clock = create_clock(own_s, friend_times_s);
+            let found = clock.find_correcting_clock(Time::ZERO, LinkId::from_bytes([0; 6]));
+            assert_eq!(found.map(|clock| clock.read(Time::ZERO)), expected);
         }
     }
 

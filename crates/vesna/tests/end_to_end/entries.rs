@@ -108,8 +108,7 @@ fn status_promises_default_entries_only_while_a_new_friend_becomes_one() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "known issue: a wrong clock")]
-fn known_issue_wrong_clock_finds_nothing_through_a_leaf_entry() {
+fn node_with_a_wrong_clock_finds_files_through_a_leaf_entry() {
     let [holder, _relay, mut searcher, _leaf] = start_line();
     holder.share_file("Interview.mp3", b"interview");
     searcher.expect_success(&["entry", "remove", "previous"]);
@@ -122,7 +121,7 @@ fn known_issue_wrong_clock_finds_nothing_through_a_leaf_entry() {
     let [_, is_found, is_found_again] =
         [(); 3].map(|()| !searcher.query_json(&["search", "interview"]).is_empty());
     assert_eq!(is_found, is_found_again, "the second and the third search disagree");
-    assert!(is_found, "known issue: a wrong clock finds nothing through a leaf entry");
+    assert!(is_found, "a wrong clock finds nothing through a leaf entry");
 }
 
 #[test]

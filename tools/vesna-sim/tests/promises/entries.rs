@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use vesna_proto::wire::Channel;
+use vesna_proto::wire::{Channel, SearchMessage};
 use vesna_scenario::generate::generate_links;
-use vesna_scenario::{FaultAction, HistoryEvent, Id, Link, Scenario};
+use vesna_scenario::{FaultAction, File, HistoryEvent, Id, Link, Scenario};
 use vesna_sim::{Context, Interceptor, Message, Network, NodeId, Verdict};
 
 use crate::recorder::Recorder;
@@ -143,6 +143,74 @@ fn entry_in_a_small_partition_gives_way_within_15_s() {
             |id| create_search(id, id as f64 / 40.0 - 2.0, 1 + id as u32 % 28, "absent");
         scenario.actions.extend((100..5000).map(create_action));
         check_failover(rng, &scenario, (31, 32));
+    });
+}
+
+/// Starts the client with the isolable entry without relaying, and cuts that entry off if `is_cut`.
+fn start_quiet_client(rng: &mut StdRng, is_cut: bool) -> Network {
+    let mut scenario = build_client_with_isolable_entry(rng);
+    scenario.files[0].size = 1000;
+    let name = "Evening Edition 2.mp3".to_owned();
+    scenario.files.push(File { id: 1.into(), name, size: 1000, holders: vec![31] });
+    scenario.entries.insert(31, vec![30]);
+    let mut network = start_network(rng, &scenario);
+    let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+    protocol.set_relaying(now, false);
+    network.run_for(to_duration(25.0));
+    let until = network.now() + to_duration(if is_cut { 600.0 } else { 0.0 });
+    network.node_mut(31).cut_outgoing(32, until);
+    network.node_mut(32).cut_outgoing(31, until);
+    network.run_for(to_duration(10.0));
+    assert_eq!(network.node(0).get_active_entry(), Some(30));
+    network
+}
+
+/// The friends to which the node's endpoint has sent a query.
+#[derive(Default)]
+struct QueryCarriers(BTreeSet<NodeId>);
+
+impl Interceptor for QueryCarriers {
+    fn on_send(&mut self, _: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
+        let is_query = message.get_channel() == Some(Channel::ToEntry)
+            && matches!(SearchMessage::decode(&message.bytes), Ok(Some(SearchMessage::Query(_))));
+        self.0.extend(is_query.then_some(friend));
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn search_goes_through_a_second_entry_only_if_its_queries_have_not_reached_it() {
+    for is_cut in [false, true] {
+        check_seeds(8, |rng| {
+            let mut network = start_quiet_client(rng, is_cut);
+            network.node_mut(0).set_interceptor(QueryCarriers::default());
+            for (id, query) in [QUERY, "absent"].into_iter().enumerate() {
+                network.schedule(create_search(id, network.now().as_secs_f64(), 0, query));
+            }
+            network.run_for(to_duration(60.0));
+            let files = network.collect_history().into_iter().filter_map(|event| match event {
+                HistoryEvent::Result { file, .. } => file,
+                _ => None,
+            });
+            assert_eq!(BTreeSet::from_iter(files).len(), 2);
+            let QueryCarriers(carriers) = network.node(0).get_interceptor().unwrap();
+            let carrier_count = if is_cut { 2 } else { 1 };
+            assert_eq!(carriers.len(), carrier_count);
+            assert_eq!(get_stats(&network, 0).own_query_count, 4 * carrier_count as u64);
+        });
+    }
+}
+
+#[test]
+fn download_finds_its_holder_through_a_second_entry_in_a_quiet_network() {
+    check_seeds(8, |rng| {
+        let mut network = start_quiet_client(rng, true);
+        let hash = get_hash(&network);
+        let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+        protocol.start_download(now, hash, None);
+        wait_until(&mut network, 24.0, "the download ends", |network| {
+            get_verified_bytes(network) == u64::MAX
+        });
     });
 }
 

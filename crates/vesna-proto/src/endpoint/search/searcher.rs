@@ -19,7 +19,7 @@ use crate::stats::DropReason;
 use crate::terms::{extract_file_terms, extract_terms, is_cut};
 use crate::wire::hit::{Description, Hit, HitFlags, QueryKey};
 use crate::wire::query::MAX_RETRY_COUNT;
-use crate::wire::{Cell, QueryBody, QueryId, Scope, Target};
+use crate::wire::{Cell, QueryBody, QueryId, Scope, Summary, Target};
 use crate::{ContentHash, Event, LinkId, SearchId, SearchState, Term, Time};
 
 /// The longest search text, in bytes.
@@ -45,6 +45,9 @@ const RETRY_DELAY_S: Range<f64> = 20.0..30.0;
 /// The queries per second in the network from which a sample is confirmed only on request, and only a
 /// series is paged through: half of the reference peak, so that the checks never exceed it.
 const MAX_CHECKING_QUERY_RATE: f64 = 200.0;
+
+/// The time after which a query that a monitored entry has not summarized has not reached it.
+const SUMMARY_TIMEOUT: Duration = Duration::from_millis(3500);
 
 /// The most own queries that wait for hits. One more ends the oldest.
 const MAX_QUERY_COUNT: usize = 8192;
@@ -92,6 +95,9 @@ struct OwnQuery {
     key: QueryKey,
     hops: VirtualHops,
     entry: LinkId,
+    sent_at: Time,
+    /// The monitored entries that have summarized its target.
+    reached_entries: Vec<LinkId>,
     /// The first bytes of the key and of the ticket of each hit that was opened.
     hits: BTreeMap<([u8; 8], [u8; 8]), HitFlags>,
 }
@@ -111,6 +117,9 @@ struct Search {
     waiting_since: Option<Time>,
     /// When a search that has waited for an entry asks again, for the holders that connected later.
     retry_at: Option<Time>,
+    /// The entries for which the search has started again, since its queries had not reached them. The
+    /// last one gets its queries.
+    separate_entries: Vec<LinkId>,
     /// Whether the search sends no query, since nobody reads its results.
     is_paused: bool,
     expires_at: Time,
@@ -193,6 +202,7 @@ impl Searcher {
             has_more_own_files: own_matches.is_truncated,
             waiting_since: None,
             retry_at: None,
+            separate_entries: Vec::new(),
             is_paused: false,
             expires_at,
         };
@@ -252,7 +262,8 @@ impl Searcher {
     ) -> Option<QueryId> {
         let (key, public_key) = QueryKey::generate(context.rng);
         let body = QueryBody::new(Scope::LOCATOR, public_key, Target(hash.to_locator().0));
-        let id = self.send_query(context, QueryPurpose::File(hash), key, body)?;
+        let entry = list_separate_entries(&self.queries, context, body.target).pop();
+        let id = self.send_query(context, entry, QueryPurpose::File(hash), key, body)?;
         self.sent_locator_count += 1;
         Some(id)
     }
@@ -262,6 +273,16 @@ impl Searcher {
         let file_key = *hash.0.first_chunk()?;
         let hits = &self.queries.get(&id)?.hits;
         Some(hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8])).count())
+    }
+
+    /// Records which own queries have reached the monitored `entry`.
+    pub(crate) fn record_summaries(&mut self, entry: LinkId, summaries: &[Summary]) {
+        for OwnQuery { target, reached_entries, .. } in self.queries.values_mut() {
+            if !reached_entries.contains(&entry) && summaries.iter().any(|it| it.target == *target)
+            {
+                reached_entries.push(entry);
+            }
+        }
     }
 
     /// Schedules again the recent queries whose hits would have come through `entry`.
@@ -485,6 +506,16 @@ impl Searcher {
                 state = SearchState::Incomplete;
             }
             if state == SearchState::Complete
+                && let Some(entry) =
+                    list_separate_entries(&self.queries, context, Target::from_terms(&search.terms))
+                        .into_iter()
+                        .find(|entry| !search.separate_entries.contains(entry))
+            {
+                search.separate_entries.push(entry);
+                search.paging = Paging::new(search.terms.len());
+                state = SearchState::Paging;
+            }
+            if state == SearchState::Complete
                 && search.retry_at.is_some()
                 && search.paging.is_empty()
             {
@@ -525,8 +556,9 @@ impl Searcher {
             query =
                 Some((QueryPurpose::Terms { search: id, terms: search.terms.clone() }, key, body));
         }
-        let query_id =
-            query.and_then(|(purpose, key, body)| self.send_query(context, purpose, key, body));
+        let entry = search.separate_entries.last().copied().filter(|&link| context.is_usable(link));
+        let query_id = query
+            .and_then(|(purpose, key, body)| self.send_query(context, entry, purpose, key, body));
         let search = self.searches.get_mut(&id)?;
         if let Some(query_id) = query_id {
             search.paging.start_round(now, query_id);
@@ -543,6 +575,7 @@ impl Searcher {
     fn send_query(
         &mut self,
         context: &mut Context<'_>,
+        entry: Option<LinkId>,
         purpose: QueryPurpose,
         key: QueryKey,
         mut body: QueryBody,
@@ -553,7 +586,7 @@ impl Searcher {
             let earlier_queries = self.queries.values().filter(is_same);
             body.set_retry_count(earlier_queries.take(MAX_RETRY_COUNT.into()).count() as u8);
         }
-        let (id, entry, hops) = context.flood(body)?;
+        let (id, entry, hops) = context.flood(body, entry)?;
         self.sent_query_count += 1;
         if self.send_times.len() == MAX_QUERY_COUNT
             && let Some((_, oldest)) = self.send_times.pop_front()
@@ -562,7 +595,17 @@ impl Searcher {
         }
         self.queries.insert(
             id,
-            OwnQuery { purpose, scope, target, key, hops, entry, hits: BTreeMap::new() },
+            OwnQuery {
+                purpose,
+                scope,
+                target,
+                key,
+                hops,
+                entry,
+                sent_at: context.now,
+                reached_entries: Vec::new(),
+                hits: BTreeMap::new(),
+            },
         );
         self.send_times.push_back((context.now, id));
         Some(id)
@@ -630,6 +673,27 @@ impl Search {
             Phase::Due => self.expires_at,
         }
     }
+}
+
+/// Returns the monitored entries that two recent queries for `target` have missed, and none has reached.
+///
+/// No relay is then connected to both them and the active entry. Otherwise, one that got a query
+/// through each could intersect their clients.
+fn list_separate_entries(
+    queries: &BTreeMap<QueryId, OwnQuery>,
+    context: &Context<'_>,
+    target: Target,
+) -> Vec<LinkId> {
+    let iter_queries = || queries.values().filter(|query| query.target == target);
+    let is_separate = |&link: &LinkId| {
+        let missed_queries = iter_queries().filter(|query| {
+            query.sent_at + SUMMARY_TIMEOUT <= context.now
+                && context.entries.iter_monitored(query.sent_at).any(|other| other == link)
+        });
+        missed_queries.count() >= 2
+            && iter_queries().all(|it| it.entry != link && !it.reached_entries.contains(&link))
+    };
+    context.entries.iter_monitored(context.now).filter(is_separate).collect()
 }
 
 /// Returns whether a hit for `key` is new to the search `id`, and beyond the [`budget`].
