@@ -83,7 +83,8 @@ impl Word {
         }
         let mut keys = Vec::from_iter(self.derive_dative_key());
         let stems = self.strip_plural().into_iter().chain(strip_dative(&self.text));
-        let other_forms = list_irregular_forms(&self.text).chain(stems.map(str::to_owned));
+        let other_forms = (list_irregular_forms(&self.text).chain(stems.map(str::to_owned)))
+            .chain(self.derive_genitive_plural());
         for form in self.iter_stem_variants().chain(other_forms) {
             keys.extend(self.iter_romanizations(&form).map(|spelling| derive_key(&form, spelling)));
         }
@@ -134,6 +135,12 @@ impl Word {
         if other.derive_dative_key().is_some_and(|dative_key| dative_key == key) {
             return !sound.ends_with("vi");
         }
+        if other
+            .derive_genitive_plural()
+            .is_some_and(|plural| derive_key(&plural, Romanization::STANDARD) == key)
+        {
+            return self.case != Case::Lower;
+        }
         let is_common_noun = other.case == Case::LowerBesideCapitals
             || (other.case, self.case) == (Case::Lower, Case::Lower)
             || PLURAL_ENDINGS.iter().any(|ending| sound.ends_with(ending));
@@ -153,6 +160,14 @@ impl Word {
     /// Returns the stem of the word, if it may be a genitive plural.
     fn strip_plural(&self) -> Option<&str> {
         strip_genitive_plural(&self.text).filter(|_| self.case != Case::Capitalized)
+    }
+
+    /// Returns the word with the `ов` of a genitive plural, if it may be a common noun that takes one.
+    fn derive_genitive_plural(&self) -> Option<String> {
+        let is_common_noun = matches!(self.case, Case::Lower | Case::LowerBesideCapitals)
+            && self.count_letters() >= MIN_DISTINCT_NAME_LETTER_COUNT
+            && !self.text.ends_with(|letter| is_vowel(letter) || "вжйчшщь".contains(letter));
+        is_common_noun.then(|| format!("{}ов", self.text))
     }
 
     /// Returns the key of the Ukrainian dative in `ові`, if the word may be a name that has one.

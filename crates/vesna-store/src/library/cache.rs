@@ -24,7 +24,7 @@ const INDEX: &str = "index";
 
 /// Raise this with every change of how tags are read or terms are derived. The next scan then
 /// derives both again for every file, and hashes none.
-pub(super) const DESCRIPTION_VERSION: u16 = 10;
+pub(super) const DESCRIPTION_VERSION: u16 = 11;
 
 /// A file whose hash is known.
 #[derive(Clone, Serialize, Deserialize)]
