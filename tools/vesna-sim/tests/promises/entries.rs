@@ -215,6 +215,17 @@ fn download_finds_its_holder_through_a_second_entry_in_a_quiet_network() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a cut-off entry stays active")]
+fn known_issue_files_stay_behind_a_cut_off_entry_in_a_quiet_network() {
+    let mut network = start_quiet_client(&mut StdRng::seed_from_u64(0), true);
+    let create_action = |id| create_search(id, 40.0 + id as f64, 20, "absent");
+    (0..60).for_each(|id| network.schedule(create_action(id)));
+    network.run_for(to_duration(70.0));
+    let entry = network.node(0).get_active_entry();
+    assert_ne!(entry, Some(30), "known issue: a cut-off entry stays active");
+}
+
+#[test]
 fn fastest_of_twelve_entries_is_active_at_once_and_the_last_one_online_suffices() {
     check_seeds(8, |rng| {
         let links = (1..=12).flat_map(|entry| [Link { a: 0, b: entry }, Link { a: entry, b: 13 }]);
