@@ -1,4 +1,4 @@
-# In a quiet network, a node that does not relay keeps a partitioned entry (a limit of the design)
+# In a quiet network, a node that does not relay found nothing through a partitioned entry
 
 **Found by** an independent check of clients' histories.
 
@@ -17,3 +17,17 @@ Nor can the test's rates, 0 and 4, be taken as a partition. A standby entry tell
 **Cost.** None.
 
 **Test.** `known_issue_partitioned_entry_stays_active_in_a_quiet_network`.
+
+## The later fix
+
+A node's own query is the missing traffic. Its other entries now send summaries while the network is quiet, and one that has not summarized two queries of a search is in another
+part of the network. The search then starts again through it, and no relay sees both. The real script found the file in every run.
+
+- Subscribing only during a search was rejected: it would show those entries when the node searches.
+- Making that entry active was rejected: nothing tells which part is the larger, and a forged hit would choose it.
+
+**Cost.** Each other entry sends a packet for each query, below 2 queries a second. A search in a partition takes about 22 s.
+
+**What stays open.** The node's own files stay behind the cut-off entry: `known_issue_files_stay_behind_a_cut_off_entry_in_a_quiet_network`.
+
+**Tests.** `search_goes_through_a_second_entry_only_if_its_queries_have_not_reached_it` and `download_finds_its_holder_through_a_second_entry_in_a_quiet_network`.

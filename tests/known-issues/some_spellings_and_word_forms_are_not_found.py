@@ -1,4 +1,4 @@
-"""`студентов` does not find `студент`.
+"""`студентов` does not find `Студент`, whose capital may be a first name's.
 
 CONTROL=1 searches for `студента`.
 """
@@ -9,7 +9,7 @@ from lib.nodes import IS_CONTROL, Node, connect_line, log, wait_until, write_fil
 
 holder, listener = Node("holder").start(), Node("listener").start()
 connect_line(holder, Node("relay").start(), listener)
-for name in ("Sakharov", "студент"):
+for name in ("Sakharov", "Студент"):
     write_file(f"{holder.share}/{name}.mp3", 1000)
 assert holder.add_share(accepts_flagged=True)["is_done"]
 assert wait_until(lambda: len(listener.search("mp3")[0]) == 2, 60), (
