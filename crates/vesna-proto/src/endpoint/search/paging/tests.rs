@@ -61,6 +61,19 @@ fn only_the_first_page_asks_again_for_the_files_of_holders_with_few_matches() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: no other name is requested for a file of an earlier page")]
+fn known_issue_file_of_an_earlier_page_gets_no_second_name() {
+    let (mut paging, flags, public_key) = (Paging::new(2), HitFlags::default(), [7; 32]);
+    run_round(&mut paging, 0..2, 2000, HitFlags { has_more: true, ..flags });
+    run_round(&mut paging, 2..20, 1, flags);
+    let extension = paging.encode_request(&public_key).unwrap();
+    assert!(
+        !PageRequest::decode(&extension, &public_key).unwrap().excludes(&ContentHash([5; 32])),
+        "known issue: no other name is requested for a file of an earlier page"
+    );
+}
+
+#[test]
 fn many_holders_of_the_same_files_need_not_all_confirm() {
     for (file_count, end_count, expected) in [
         (100, 15, SearchState::Incomplete),
