@@ -8,6 +8,6 @@
 
 **Fix.** The revocations of both sides erase the keys of both. The mirror's document has the time of the choice, and the later one prevails. The merge of two exclusions keeps each restriction of both, and that of the networks of `lan_discovery` keeps the common ones.
 
-**Cost.** Two links that an earlier release has stored have no times, so the replaced state's stays.
+**Cost.** Two links that an earlier release has stored have no times, so the replaced state's stays. So does its link if the backup has none, although the mirror may have been turned off since. The first fix also renewed the time at each new edition, which an independent test found.
 
 **Test.** `restore_returns_no_key_that_either_side_has_revoked` and `restore_keeps_the_catalog_that_the_mirror_has_followed_last` in `backup::both_orders`.

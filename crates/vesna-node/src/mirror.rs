@@ -161,10 +161,15 @@ impl Mirror {
             resolution.merge(found.iter_announcements());
         }
         if self.find_resolution(&resolution.link) != Some(&resolution) {
+            // A new edition of the same link is no choice.
+            let known =
+                self.subscription.as_ref().filter(|it| it.resolution.link == resolution.link);
+            let followed_at_unix_s =
+                known.map_or(Some(get_unix_time()), |it| it.followed_at_unix_s);
             self.subscription = Some(Subscription {
                 resolution,
                 updated_at_unix_s: get_unix_time(),
-                followed_at_unix_s: Some(get_unix_time()),
+                followed_at_unix_s,
                 is_awaiting_quota: Some(context.protocol.storage().mirror_quota() == 0),
             });
             self.changed_at = context.time;

@@ -196,6 +196,7 @@ impl Replica {
 
     /// Hides every entry.
     pub(super) fn close_deposit(&mut self) {
+        self.header.choice_count += 1;
         self.header.phase = Phase::Closed;
         self.header.is_padding = false;
         self.refused_files.clear();
@@ -204,6 +205,7 @@ impl Replica {
 
     /// Opens a new or closed deposit, with a backlog and without pins.
     pub(super) fn open_deposit(&mut self) {
+        self.header.choice_count += 1;
         self.header.phase = Phase::Backlog;
         self.header.standing = match self.header.standing {
             Standing::Requested | Standing::Deleted => Standing::Requested,

@@ -28,6 +28,9 @@ pub(crate) struct DepositHeader {
     pub(crate) is_list_lost: bool,
     /// Whether the padding after the last chunk has not ended.
     pub(crate) is_padding: bool,
+    /// How often the user has opened or closed the deposit, by which a restore finds the later state.
+    #[serde(default)]
+    pub(crate) choice_count: u64,
 }
 
 /// What the custodian last said about the deposit as a whole.
@@ -52,6 +55,7 @@ impl DepositHeader {
             standing: Standing::Requested,
             is_list_lost: false,
             is_padding: false,
+            choice_count: 0,
         }
     }
 }

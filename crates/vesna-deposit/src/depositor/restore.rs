@@ -29,19 +29,12 @@ impl DepositorHeader {
         self.deposits.iter().any(|own| own.custodian.key == deposit.custodian.key)
     }
 
-    /// Returns the number of deposits, the sum of their generations, and the number of deposits that
-    /// the user has opened or closed since the custodian's last confirmation.
-    fn measure_progress(&self) -> (usize, u64, usize) {
-        let has_unconfirmed_phase = |deposit: &&DepositHeader| {
-            (deposit.phase == Phase::Closed)
-                != deposit.confirmed_settings.is_none_or(|it| it.phase == Phase::Closed)
+    /// Returns the number of deposits, of the user's choices, and of the confirmed changes.
+    fn measure_progress(&self) -> (usize, u64, u64) {
+        let compute_sum = |get_value: fn(&DepositHeader) -> u64| {
+            self.deposits.iter().map(get_value).fold(0, u64::saturating_add)
         };
-        let generations = self.deposits.iter().map(|deposit| deposit.generation);
-        (
-            self.deposits.len(),
-            generations.fold(0, u64::saturating_add),
-            self.deposits.iter().filter(has_unconfirmed_phase).count(),
-        )
+        (self.deposits.len(), compute_sum(|it| it.choice_count), compute_sum(|it| it.generation))
     }
 }
 

@@ -37,16 +37,7 @@ pub struct LibraryBackup {
 impl LibraryBackup {
     /// Reads it from a data directory, with the withdrawals that its database has refused.
     pub fn read(reader: &StateReader) -> Result<Self, Error> {
-        let mut backup = Self::export(reader, None)?;
-        let mut changes = Changeset::default();
-        // A marker does not say whether it stands for a path or a content. The other row matches nothing.
-        for target in list_markers(reader.path()) {
-            changes.put(WITHDRAWN_PATHS, &target, &());
-            let exclusion = Exclusion { paths: vec![target], ..Exclusion::default() };
-            changes.put(EXCLUSIONS, &target, &exclusion);
-        }
-        backup.add_rows(changes);
-        Ok(backup)
+        Self::export(reader, None)
     }
 
     /// Like [`Self::read`]. With a `writer`, the exclusions go there in place of the result.
@@ -58,6 +49,14 @@ impl LibraryBackup {
             restrictions: None,
             statements: StatementBackup::read(reader)?,
         };
+        let mut changes = Changeset::default();
+        // A marker does not say whether it stands for a path or a content. The other row matches nothing.
+        for target in list_markers(reader.path()) {
+            changes.put(WITHDRAWN_PATHS, &target, &());
+            let exclusion = Exclusion { paths: vec![target], ..Exclusion::default() };
+            changes.put(EXCLUSIONS, &target, &exclusion);
+        }
+        backup.add_rows(changes);
         backup.add_rows(build_former_shares(&reader.read_tables(&former_shares::TABLE_NAMES)?)?);
         Ok(backup)
     }

@@ -142,6 +142,19 @@ fn restore_keeps_the_end_of_a_deposit() {
 }
 
 #[test]
+fn restore_reopens_no_cancelled_deposit_request() {
+    for side in SIDES {
+        let [mut publisher, custodian] = start_line();
+        custodian.expect_success(&["mirror", "quota", "1"]);
+        publisher.expect_success(&["deposit", "request", "next"]);
+        restore_across_change(&mut publisher, side, |publisher| {
+            publisher.expect_success(&["deposit", "stop", "--yes"]);
+        });
+        assert_eq!(get_status(&publisher)["own"], Value::Null, "{side:?}");
+    }
+}
+
+#[test]
 fn restore_keeps_a_postponed_release_time() {
     for side in SIDES {
         let [mut node, _friend] = start_line();
@@ -310,4 +323,20 @@ fn restore_over_a_stopped_node_keeps_a_withdrawal_that_its_disk_has_refused() {
     node.run_from_page();
     restore_from_page(&node, &node, json!({})).unwrap();
     assert_eq!(count_accepted_files(&node, "radio"), 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn backup_has_a_withdrawal_that_the_disk_has_refused() {
+    let mut node = TestNode::start();
+    node.share_file("public.mp3", b"public");
+    node.share_file("private.mp3", b"private");
+    node.stop_process();
+    node.run_with_faulty_disk();
+    node.set_writes_failing(true);
+    node.build_command(&["share", "remove", "radio/private.mp3"]).output().unwrap();
+    node.kill();
+    let mut copy = export_to_new_home(&node);
+    import_and_run(&mut copy);
+    assert_eq!(count_accepted_files(&copy, node.resolve_path("radio").to_str().unwrap()), 1);
 }
