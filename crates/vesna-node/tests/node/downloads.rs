@@ -40,18 +40,24 @@ fn search_counts_the_sources_of_a_hash_and_names_its_download() {
     connect((&vera, "Vera"), (&anna, "Anna"));
     let [(hash, _), _] = [&boris, &vera].map(|node| node.share_file("Интервью.mp3", 5000));
 
-    // A holder misses a query that reaches its entry before its subscription does.
-    let options = SearchOptions::default();
-    wait_until(|| {
-        let mut results = anna.start_search("intervyu".into(), options).wait().unwrap();
-        [1, 2].into_iter().all(|expected_count| {
-            let Some(SearchUpdate::Result(result)) = results.recv_timeout(WAIT_TIMEOUT) else {
-                return false;
-            };
-            assert_eq!((result.file.hash, result.source_count), (hash, expected_count));
-            true
-        })
-    });
+    // A holder misses a query that reaches its entry before its subscription does. A hit for a
+    // file that only this holder has shows that the subscription has arrived.
+    for (holder, word) in [(&boris, "lecture"), (&vera, "concert")] {
+        holder.share_file(&format!("{word}.mp3"), 100);
+        wait_until(|| {
+            let mut results = anna.start_search(word.into(), Default::default()).wait().unwrap();
+            matches!(results.recv_timeout(WAIT_TIMEOUT), Some(SearchUpdate::Result(_)))
+        });
+    }
+
+    let options = SearchOptions { timeout: Some(WAIT_TIMEOUT), ..SearchOptions::default() };
+    let mut results = anna.start_search("intervyu".into(), options).wait().unwrap();
+    for expected_count in [1, 2] {
+        let Some(SearchUpdate::Result(result)) = results.recv_timeout(WAIT_TIMEOUT) else {
+            panic!("expected a result with source_count {expected_count}")
+        };
+        assert_eq!((result.file.hash, result.source_count), (hash, expected_count));
+    }
     let download = anna.start_download(hash, None).wait().unwrap();
     assert_eq!((download.name.as_deref(), download.size), (Some("Интервью.mp3"), Some(5000)));
 

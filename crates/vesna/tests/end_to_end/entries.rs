@@ -117,11 +117,8 @@ fn node_with_a_wrong_clock_finds_files_through_a_leaf_entry() {
     searcher.set_clock_offset(400);
     searcher.run(&[]);
     searcher.wait_for_friends();
-    // The first query can precede the leaf's status that follows the searcher's clock.
-    let [_, is_found, is_found_again] =
-        [(); 3].map(|()| !searcher.query_json(&["search", "interview"]).is_empty());
-    assert_eq!(is_found, is_found_again, "the second and the third search disagree");
-    assert!(is_found, "a wrong clock finds nothing through a leaf entry");
+    let outcomes = [(); 3].map(|()| !searcher.query_json(&["search", "interview"]).is_empty());
+    assert_eq!(outcomes, [true; 3], "a wrong clock finds nothing through a leaf entry");
 }
 
 #[test]

@@ -67,8 +67,9 @@ fn priority_file_reaches_the_mirrors_before_a_crowd_has_it_from_its_slow_holder(
         println!("first copy after {:?}", network.now() - published_at);
         search_until(&mut network, PEAK_SEARCH_RATE, 90.0, |it| count_copies(it, 0) == 3);
         println!("all copies after {:?}", network.now() - published_at);
-        // A slow download searches for further holders every 3 minutes.
-        LISTENERS.for_each(|node| wait_for_completion(&mut network, node, 240.0));
+        let copied_at = network.now();
+        LISTENERS.for_each(|node| wait_for_completion(&mut network, node, 120.0));
+        assert!(network.now() - copied_at < to_duration(120.0));
         assert!(network.now() - published_at < to_duration(300.0));
         println!("all listeners after {:?}", network.now() - published_at);
     });
