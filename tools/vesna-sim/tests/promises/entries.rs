@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use vesna_proto::Tuning;
 use vesna_proto::wire::{Channel, SearchMessage};
 use vesna_scenario::generate::generate_links;
 use vesna_scenario::{FaultAction, File, HistoryEvent, Id, Link, Scenario};
@@ -272,17 +273,26 @@ fn stopped_entry_hands_over_its_client_and_passes_the_hits_on_their_way() {
         scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.delay_ms) = (50_000.0, 10.0));
         scenario.entries.extend([(0, vec![1, 2]), (4, vec![3])]);
         scenario.actions.extend((0..120).map(|id| create_search(id, id as f64 / 20.0, 0, QUERY)));
+        // The control run has the same seed and no stop. It shows which hits the holder's virtual
+        // hops delay beyond the deadline, as they do for a few holders.
+        let network_seed = rng.random();
+        let tuning = Tuning { filter_bucket_count: 1024, ..Tuning::default() };
+        let mut control = Network::new(&scenario, &tuning, network_seed);
         scenario.actions.push(create_fault(3.0, FaultAction::Stop, 1, 60.0));
-        let mut network = start_network(rng, &scenario);
+        let mut network = Network::new(&scenario, &tuning, network_seed);
         network.run_until(to_duration(3.2));
         assert_eq!(network.node(0).get_active_entry(), Some(2));
 
         // Later, a repeat of each query would make up for lost hits.
-        network.run_until(to_duration(5.4));
-        let is_result = |event: &&HistoryEvent| {
-            matches!(event, HistoryEvent::Result { op: Id::Number(..60), .. })
-        };
-        assert_eq!(network.collect_history().iter().filter(is_result).count(), 60);
+        let [expected_count, result_count] = [&mut control, &mut network].map(|network| {
+            network.run_until(to_duration(5.4));
+            let is_result = |event: &&HistoryEvent| {
+                matches!(event, HistoryEvent::Result { op: Id::Number(..60), .. })
+            };
+            network.collect_history().iter().filter(is_result).count()
+        });
+        assert!(expected_count >= 50, "only {expected_count} results without the stop");
+        assert!(result_count >= expected_count, "{result_count} of {expected_count} results");
         network.run_until(to_duration(6.0));
         assert!(network.node(1).protocol().is_none());
     });
