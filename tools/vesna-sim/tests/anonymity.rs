@@ -22,8 +22,7 @@ fn run_experiment(experiment: Experiment, node_count: u32) -> [Findings; 2] {
 }
 
 fn run_tuned_experiment(experiment: Experiment, node_count: u32, tuning: &Tuning) -> Findings {
-    let benchmark = Benchmark { late_probe_count: 4, ..Benchmark::new(node_count, 1) };
-    let findings = benchmark.run(experiment, tuning);
+    let findings = Benchmark::new(node_count, 1).run(experiment, tuning);
     println!("{findings}");
     findings
 }
@@ -132,6 +131,8 @@ fn late_delivery_finds_every_entry_only_without_second_requests() {
 fn known_issue_friend_that_knows_the_entry_names_a_holder() {
     let guesses = find_row(&HOLDERS[0], "Holder: entry granted").graph_known.by_friends;
     assert!(guesses.total >= 20.0, "{guesses}");
+    // The upper bound is the threat model's highest figure for this guesser on 2,200 nodes or fewer.
+    assert!(guesses.compute_recall() <= 0.16, "the leak has grown to {guesses}");
     assert!(guesses.compute_recall() <= 0.005, "known issue: a friend names {guesses}");
 }
 
