@@ -4,13 +4,13 @@
 
 **Symptom.** `get LINK` failed, and asked for `--all`, which also brings back the episodes that were deleted or left out by a command.
 
-**Cause.** A file that is deleted by hand stays deleted, and that rule made no exception for a programme of which nothing is left.
+**Cause.** A file that is deleted by hand stays deleted, and a directory that is gone may have been deleted or moved.
 
-**Fix.** Where `get` would fail because the directory is gone from a disk that is present, it resumes the collection, as the page's button does. That skips the declined files. A restart, a follow
-and an edition bring nothing back, and neither does `get` while the directory exists.
+**Fix.** In a terminal, `get` asks whether to fetch the files again, and then resumes the collection as the page's button does. That skips the declined files.
 
-**Changed promise.** "A collection that was deleted by hand stays deleted" gains "until its link is requested again", which `download delete` has always meant.
+**What failed.** The first fix resumed without a question. An independent test showed that a nightly `get` then fetched a renamed programme again, with an episode that the user had deleted.
+`--output` no longer located the renamed directory, so the wipe left it. That was worse than the error, and is undone.
 
-**Cost.** A renamed directory looks deleted, so `get` without `--output` fetches it again, and says so.
+**Open.** A script still gets the error, which names both ways out (`repeated_link_does_not_fetch_a_deleted_directory`).
 
-**Test.** `edition_directory::deleted_directory_returns_only_for_its_link_and_without_its_declined_episodes`.
+**Test.** `edition_directory::deleted_directory_returns_only_after_a_confirmation_and_without_its_declined_episodes`.

@@ -52,7 +52,8 @@ fn emptied_directory_is_missing_until_all_files_are_requested() {
 }
 
 #[test]
-fn deleted_directory_returns_only_for_its_link_and_without_its_declined_episodes() {
+#[cfg(target_os = "linux")]
+fn deleted_directory_returns_only_after_a_confirmation_and_without_its_declined_episodes() {
     for is_stopped in [false, true] {
         let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
         listener.expect_success(&["download", "delete", &find_id(&listener, "01.mp3")]);
@@ -65,8 +66,12 @@ fn deleted_directory_returns_only_for_its_link_and_without_its_declined_episodes
             listener.wait_for_friends();
         }
         assert_eq!(list_downloads(&listener)[0]["state"], "missing");
+        // A script cannot know that it was not renamed.
+        let link = get_stable_link(&publisher);
+        listener.expect_failure(&["get", &link, "--wait"], "--all");
+        crate::terminal::run_in_terminal(&listener, &format!("get '{link}'"), "n\n");
         assert_directory(&listener, &[]);
-        listener.expect_success(&["get", &get_stable_link(&publisher)]);
+        crate::terminal::run_in_terminal(&listener, &format!("get '{link}'"), "y\n");
         assert_directory(&listener, &FIRST_EDITION[1..]);
     }
 }

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use crate::harness::{TestNode, get_binary_path, start_line, wait_until};
 
 /// Runs `vesna ARGUMENTS` with `input` as pasted text. Returns what the shell would then read.
-fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
+pub(crate) fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
     let script = format!(
         r#""$VESNA" --data-dir data {arguments}; stty -icanon min 0 time 2; cat >unread-input"#
     );

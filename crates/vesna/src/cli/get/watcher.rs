@@ -17,7 +17,9 @@ use crate::api::{Client, ClientError, Lines};
 use crate::cli::download::{
     describe_amount, describe_bytes, describe_rate, describe_signature, describe_state,
 };
-use crate::cli::output::{ProgressDisplay, format_count, print_notice};
+use crate::cli::output::{
+    ProgressDisplay, confirm_action, format_count, is_interactive, print_notice,
+};
 
 /// The least time between two sums over the downloads, of which there may be thousands.
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
@@ -85,7 +87,8 @@ impl<'a> Watcher<'a> {
             return Ok(None);
         };
         let mut id = requested_id;
-        let mut may_resume = matches!(item.members, None | Some(Selection::Added));
+        let mut may_resume =
+            is_interactive() && matches!(item.members, None | Some(Selection::Added));
         loop {
             if let Some(download) = self.find_successor(id)? {
                 let old = &self.downloads[&id].download;
@@ -104,12 +107,12 @@ impl<'a> Watcher<'a> {
             }
             if may_resume && is_directory_deleted(&self.downloads[&id].download) {
                 may_resume = false;
-                self.print_notice(
-                    "The collection's directory is gone, so its files are fetched again. If you have \
-                     renamed it, pass its new name to `--output`.",
-                );
-                let _: Download = self.client.post(&format!("downloads/{id}/resume"), &())?;
-                self.subscribe_again()?;
+                let question = "The collection's directory is gone. If you have renamed or moved it, \
+                    answer no, and pass its new path to `--output`. Fetch its files again?";
+                if self.suspend_progress(|| confirm_action(question))? {
+                    let _: Download = self.client.post(&format!("downloads/{id}/resume"), &())?;
+                    self.subscribe_again()?;
+                }
                 continue;
             }
             let watched = &self.downloads[&id];
@@ -403,7 +406,7 @@ fn get_path(member: &Download) -> String {
 }
 
 /// Returns whether `download` is a collection that has no file left and no directory, on a disk that
-/// is present. A repeated link then starts anew, as it does after `download delete`.
+/// is present. Only the user knows whether that was deleted or moved.
 fn is_directory_deleted(download: &Download) -> bool {
     download.state == DownloadState::Missing
         && download.presence == Some(Presence::Gone)
