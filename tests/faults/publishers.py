@@ -396,8 +396,7 @@ class Depositor(Publisher):
                     node.start()
             else:
                 self.import_backup(node, path)
-                rows = query_api(self.node, "GET /api/publications")["publications"]
-                self.restored_hashes |= {row["hash"] for row in rows if row["stage"] == "restored"}
+                self.record_restored_episodes()
             if node is self.custodian:
                 self.only_copies = []
                 if not path.is_dir():
@@ -414,7 +413,13 @@ class Depositor(Publisher):
             self.wait_for_custodian()
             event.is_ok = True
         if node is self.node:
+            # The custodian's manifest has brought those that were published after the snapshot.
+            self.record_restored_episodes()
             self.sign_programme()
+
+    def record_restored_episodes(self) -> None:
+        rows = query_api(self.node, "GET /api/publications")["publications"]
+        self.restored_hashes |= {row["hash"] for row in rows if row["stage"] == "restored"}
 
     def finish(self) -> None:
         super().finish()

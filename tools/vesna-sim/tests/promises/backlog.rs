@@ -379,6 +379,27 @@ fn played_recording_from_another_holder_stops_no_download() {
 }
 
 #[test]
+fn played_recording_keeps_a_very_slow_line_beside_a_few_downloads() {
+    for (count, kbit, is_played_first) in [(3, 300.0, true), (2, 300.0, false), (3, 200.0, false)] {
+        check_seeds(3, |rng| {
+            let groups = [(count + 1, 20_000_000, &[SLOW_HOLDER][..])];
+            let scenario = build_line(rng, (Bottleneck::Holder, kbit), &groups);
+            let mut backlog = Backlog::start(rng, &scenario, 0);
+            for is_stream in [is_played_first, !is_played_first] {
+                match is_stream {
+                    true => backlog.start_stream(count),
+                    false => backlog.start_downloads(0..count),
+                }
+                backlog.network.run_for(to_duration(25.0));
+            }
+            backlog.network.run_for(to_duration(50.0));
+            let verified_kbit = backlog.measure(count..count + 1, 100.0).verified_kbit;
+            assert!(verified_kbit >= 0.5 * kbit, "{verified_kbit} of {kbit} beside {count}");
+        });
+    }
+}
+
+#[test]
 fn very_slow_recording_from_another_holder_stops_no_download() {
     for (count, kbit) in [(8, 1500.0), (6, 700.0)] {
         check_seeds(3, |rng| {

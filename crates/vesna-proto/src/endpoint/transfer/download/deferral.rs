@@ -42,6 +42,7 @@ pub(super) enum Contention {
     Trial {
         ends_at: Time,
         base_rate: f32,
+        peak_rate: f32,
     },
     Shared {
         peak_rate: f32,
@@ -152,21 +153,26 @@ impl Download {
         let trial = Contention::Trial {
             ends_at: now + STREAM_TRIAL_TIME,
             base_rate: attainable_rate as f32,
+            peak_rate: 0.0,
         };
         self.contention = match self.contention {
             Contention::Unknown if is_overloaded && (is_congested || is_limited) => trial,
             // Other downloads may have started on the stream's bottleneck since its trial.
             Contention::Separate { rate }
-                if is_overloaded
-                    && (is_congested
-                        || (is_slow && MIN_STREAM_GAIN * attainable_rate < f64::from(rate))) =>
+                if (is_overloaded && is_congested)
+                    || (is_slow && MIN_STREAM_GAIN * attainable_rate < f64::from(rate)) =>
             {
                 trial
             }
-            Contention::Trial { ends_at, base_rate } if now >= ends_at => {
-                match rate > MIN_STREAM_GAIN * f64::from(base_rate) {
-                    true => Contention::Shared { peak_rate: rate as f32 },
-                    false => Contention::Separate { rate: rate as f32 },
+            // The peak counts, since each deferred download requests a chunk within the trial.
+            Contention::Trial { ends_at, base_rate, peak_rate } => {
+                let peak_rate = peak_rate.max(rate as f32);
+                if now < ends_at {
+                    Contention::Trial { ends_at, base_rate, peak_rate }
+                } else if f64::from(peak_rate) > MIN_STREAM_GAIN * f64::from(base_rate) {
+                    Contention::Shared { peak_rate }
+                } else {
+                    Contention::Separate { rate: peak_rate }
                 }
             }
             Contention::Shared { peak_rate } => {
