@@ -18,8 +18,6 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [After a restart, a partial download searched last](restart-queues-partial-download-last.md) | `partial_download_waits_behind_thousands_of_partial_ones_after_a_restart` |
 | [A large batch wastes part of a slow downlink](large-batch-wastes-a-slow-downlink.md) | `large_batch_on_256_kbit_receives_over_1_15_times_its_bytes` |
 | [A server's private /32 hid its public IPv6 address](private-host-address-hides-public-ipv6.md) | `host_address_hides_public_ipv6_without_a_route_table` |
-| [Unsaved serial numbers locked a node out](unsaved-dial-serials-lock-a-node-out.md) | `second_restore_with_a_clock_inside_the_first_run_is_not_answered` |
-| [A node with a wrong clock finds nothing through an entry that has no other friend](wrong-clock-finds-nothing-through-leaf-entry.md) | `wrong_clock_finds_nothing_through_a_leaf_entry` |
 | [Thousands of downloads exceeded the bound on memory](waiting-downloads-exceed-memory-limit.md) | `pausing_a_long_list_exceeds_the_memory_bound` |
 | [Withdrawing 40,000 files exceeds the memory bound](large-withdrawal-exceeds-memory-bound.md) | `large_withdrawal_exceeds_the_memory_bound` |
 | [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | `continued_searches_exceed_the_memory_bound_of_a_busy_relay` |
@@ -36,13 +34,15 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [A custodian served a hidden file again after a failed write or with an older database](custodian-forgets-a-hiding.md) | See the file |
 | [Download ahead deletes an episode that another player has opened](download-ahead-deletes-an-episode-of-another-player.md) | `episode_that_was_read_without_an_access_time_is_deleted` |
 | [The wipe leaves downloads in the trash](wipe-leaves-downloads-in-the-trash.md) | See the file |
-| [A line that is cut to 64 kbit/s stalls a running transfer](cut-line-stalls-a-running-transfer.md) | `cut_to_64_kbit_stalls_a_running_transfer` |
-| [A full Download ahead gets one new episode a day](full-prefetch-gets-one-episode-a-day.md) | `full_prefetch_gets_one_new_episode_a_day` |
 | [`Sacharow` did not find `Sakharov`](german-spelling-misses-an-english-one.md) | `some_spellings_and_word_forms_are_not_found` |
 | [An overloaded holder locks out a new listener](overloaded-holder-locks-out-a-new-listener.md) | `overloaded_holder_locks_out_a_new_listener` |
 | [A played recording stops the downloads from another slow holder](../backlog.md#what-an-independent-test-broke) | `stream_stops_downloads_from_another_slow_holder` |
-| [A restored custodian resumes a deposit that it has declined](restored-custodian-resumes-a-declined-deposit.md) | `restored_custodian_resumes_a_declined_deposit` |
-| [A passed trial of TCP was undone within a second](passed-trial-of-tcp-is-undone.md) | None |
+| [A large deposit and its backup exceeded the memory bound](backup-exceeds-memory-bound.md) | `large_deposit_exceeds_the_memory_bound` |
+| [A friend stayed silent after `proxy remove` (partly fixed)](friend-stays-silent-after-proxy-remove.md) | `friend_stays_silent_after_a_proxy_is_removed` |
+| [A locked node lists its downloads](locked-node-lists-its-downloads.md) | `locked_node_lists_its_downloads_for_the_wipe` |
+| [A recording starts late just after a batch](recording-starts-late-after-a-batch.md) | `recording_starts_late_just_after_a_batch` |
+| [A repeated link fetched nothing after its directory was deleted](repeated-link-fetches-no-deleted-directory.md) | `repeated_link_does_not_fetch_a_deleted_directory` |
+| [A mirror of the whole archive exceeds its target for memory](whole-mirror-exceeds-memory-target.md) | `copies_of_the_whole_archive_exceed_the_memory_target` |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
@@ -60,7 +60,6 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [An invite named the address behind a dropped VPN](invite-names-the-address-behind-a-dropped-vpn.md)
 - [A friend's record has the time of the last connection](friend-record-has-last-connection-time.md)
 - [An old passphrase and an old copy open later data](old-passphrase-opens-later-data.md)
-- [A source that has lost its keys is reported as a timeout](wiped-source-times-out.md)
 - [Circuits broke when a better entry came online](route-dies-when-entry-comes-online.md)
 - [One member can crowd out others](one-member-crowds-out-others.md)
 - [False hits mislead repair](false-hits-mislead-repair.md)
@@ -68,14 +67,10 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A seized key hid more by filling a mirror first](seized-key-fills-mirror-to-hide-more.md)
 - [Withdrawn files of an early edition stayed offered](early-withdrawn-files-stay-offered.md)
 
-### A search cannot know of a hit that was lost
+### What a second query does not find
 
-- [A search whose query was lost was complete and empty](search-lost-at-entry-restart.md)
-- [A holder missed searches while its entry changed](hits-lost-when-holders-entry-changes.md)
-- [A holder misses searches while its entry's other friends are silent](silent-friend-of-an-entry-hides-a-holder.md)
 - [In a quiet network, a node that does not relay keeps a partitioned entry](partitioned-entry-stays-active.md)
 - [A list was complete although a holder had left, or its page was lost](search-complete-after-holder-swap.md)
-- [Budgets omitted matches from complete lists](budgets-omit-matches-silently.md)
 - [Hits are lost across 16 relays or more](routes-overflow-below-18-relays.md)
 - [An anthology took an episode from a series that needed pages](anthology-takes-episode-from-paged-series.md)
 
@@ -300,6 +295,67 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [After a restart, the withdrawal of a renamed directory leaves its pinned file public](withdrawal-misses-a-pinned-file-after-a-rename-and-a-restart.md)
 - [The withdrawal of a new directory hides an unrelated pinned file](withdrawal-of-a-renamed-new-directory-hides-unrelated-pinned-files.md)
 - [A writer in a container was taken for the writer of another file](writer-in-another-mount-namespace.md)
+- [Unsaved serial numbers locked a node out (partly fixed)](unsaved-dial-serials-lock-a-node-out.md)
+- [A node with a wrong clock found nothing through an entry that has no other friend](wrong-clock-finds-nothing-through-leaf-entry.md)
+- [A line that was cut to 64 kbit/s stalled a running transfer](cut-line-stalls-a-running-transfer.md)
+- [Download ahead got one episode a day once it was full](full-prefetch-gets-one-episode-a-day.md)
+- [A restored custodian resumed a deposit that it had declined](restored-custodian-resumes-a-declined-deposit.md)
+- [A passed trial of TCP was undone within a second](passed-trial-of-tcp-is-undone.md)
+- [A source that has lost its keys was reported as a timeout](wiped-source-times-out.md)
+- [A search whose query was lost was complete and empty](search-lost-at-entry-restart.md)
+- [A holder missed searches while its entry changed](hits-lost-when-holders-entry-changes.md)
+- [A holder missed searches while its entry's other friends were silent](silent-friend-of-an-entry-hides-a-holder.md)
+- [Budgets omitted matches from complete lists](budgets-omit-matches-silently.md)
+- [A download said `not_found` again while its holder was sending](backlog-repeats-not-found.md)
+- [A backlog stranded the rest of a batch from a faster holder](backlog-strands-a-batch-from-a-faster-holder.md)
+- [A backup in a share was offered](backup-in-a-share-is-offered.md)
+- [A damaged or retagged episode failed every later `get`](changed-episode-fails-its-programme.md)
+- [Continue lost the position in an unfinished MP3 file without a header](continue-loses-the-position-in-an-unfinished-vbr-download.md)
+- [A copied identity was not noticed after a clock correction](copy-is-not-noticed-after-a-clock-correction.md)
+- [A small download limit starved every friend but the active entry](download-limit-starves-other-friends.md)
+- [A used-up quota cost more traffic than being online](exhausted-quota-costs-traffic.md)
+- [Firefox ended a capture of an Ogg broadcast at once, and marked it](firefox-cannot-play-an-ogg-capture.md)
+- [In Firefox, a seek in an MP3 file without a header ended it, and marked it](firefox-seek-marks-a-vbr-recording-as-listened.md)
+- [A flood of queries with several matches silenced a fast holder](flood-of-several-matches-silences-a-fast-holder.md)
+- [The `flooder` preset did not flood at its rate](flooder-preset-was-too-weak.md)
+- [A query in the genitive plural missed its noun](genitive-plural-misses-its-noun.md)
+- [A handshake failed for minutes on a small MTU](handshake-fails-on-a-small-mtu.md)
+- [`mirror import` skipped a title that starts with an ellipsis](import-skips-a-title-with-an-ellipsis.md)
+- [After a restore, an inner share inherited the withdrawals of other shares](inner-share-inherits-withdrawals-after-a-restore.md)
+- [A line break cut the title of a link without a checksum](line-break-cuts-a-link-without-a-checksum.md)
+- [A line stayed slow after its shaper was lifted](line-stays-slow-after-its-shaper-is-lifted.md)
+- [Two links to one address exceeded the limit on handshakes](links-to-one-address-exceed-the-handshake-limit.md)
+- [A stable link's lookup ended before its second query was answered](lookup-ends-before-its-second-query-is-answered.md)
+- [In the manual's order, the first link could open nothing for a week](manual-order-delays-the-first-link.md)
+- [A node that relays nothing received no beacon](metered-node-receives-no-beacon.md)
+- [A moved collection lost its positions and marks](moved-collection-loses-its-positions.md)
+- [An old disk was not answered after starts with a wrong clock](old-disk-is-not-answered-after-wrong-clocks.md)
+- [After a lost disk, the custodian served the uncut version of a later correction](old-disk-undoes-a-correction-at-the-custodian.md)
+- [The page's wipe waited for a passphrase change](page-wipe-waits-for-a-passphrase-change.md)
+- [A phone started its sound by itself after a lock](phone-resumes-its-sound-after-a-lock.md)
+- [The player moved seeks that Chromium would have made exactly](player-scales-seeks-that-the-browser-makes-exactly.md)
+- [UDP that was policed to 500 kbit/s sometimes never moved to TCP](policed-udp-never-moves-to-tcp.md)
+- [A policer with a large burst passed the trial of TCP](policer-with-a-large-burst-passes-the-trial.md)
+- [A filter that resets connections got no label](reset-connections-get-no-filtered-label.md)
+- [A restore over a stopped node dropped a withdrawal that its disk had refused](restore-drops-a-marked-withdrawal.md)
+- [A restore dropped the purges and the downloads of the backup](restore-drops-purges-and-downloads-of-the-backup.md)
+- [A restore over an older state dropped the custodian of the backup](restore-drops-the-custodian-of-the-backup.md)
+- [A restore dropped the withdrawals of another database](restore-drops-the-withdrawals-of-another-database.md)
+- [A restore over an older state kept the outdated secret of a friend](restore-keeps-the-outdated-secret-of-a-friend.md)
+- [A restore over an older state returned a revoked key and an abandoned catalog](restore-over-an-older-state-returns-a-revoked-key.md)
+- [A restore over an older state undid a postponed release time](restore-undoes-a-postponed-release-time.md)
+- [A result was "also named" by its own name](result-is-also-named-by-its-own-name.md)
+- [Scheduled episodes of a long programme exceeded the memory bound](scheduled-editions-exceed-memory-bound.md)
+- [A search showed an edition of a revoked key as signed](search-shows-a-revoked-edition-as-signed.md)
+- [A slow entry withheld every query from its clients](slow-entry-withholds-every-query.md)
+- [A stream from a slow holder repeated its trial for ever](slow-stream-repeats-its-trial.md)
+- [A standby entry could list its client's library](standby-entry-lists-the-library.md)
+- [A stranger's redirect retracted a verified programme after its publisher changed keys](stranger-redirect-after-a-change-of-keys.md)
+- [The unlisted code of mutual invites could take an entry vacancy](unlisted-invite-takes-an-entry-vacancy.md)
+- [`friend verify` took typed digits for a refusal](verify-takes-digits-for-a-refusal.md)
+- [The wipe during a passphrase change deleted no download](wipe-during-a-rewrite-deletes-no-download.md)
+- [A file that was written under another name was offered unfinished](writer-under-another-file-name.md)
+- [A wrong clock reset the quota of a month that had begun under a fast clock](wrong-clock-resets-a-quota-after-a-fast-clock.md)
 
 ## Ended in 0.3.0
 
