@@ -34,6 +34,9 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [anonymity-benchmark](anonymity-benchmark.md) | The first benchmark scored each link, and [naming-users](naming-users.md) superseded it. It also has the runs for release 0.3.0. |
 | [stem](stem.md) | **Superseded** by [entries](entries.md). Random holds hid the origin of a flood. |
 | [tunnels](tunnels.md) | **Rejected** for [entries](entries.md). Encrypted search tunnels fell to probes. |
+| [replay-hold](replay-hold.md) | A relay holds a late replay until its filter has forgotten the query, so no node remembers one beyond 60 s. |
+| [last-copy](last-copy.md) | The last copy of a query marks an entry's clients, and two attempts did not close that. |
+| [load-signals](load-signals.md) | What a backlog and a refusal show to a source or a relay |
 
 ## Searching
 
@@ -57,6 +60,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [series-order](series-order.md) | The node orders a series, for the command line, the page and the player alike. |
 | [series-names](series-names.md) | A file of two series has a row in each, and overlapping parts are one series. |
 | [search-memory](search-memory.md) | The results of all searches share one memory budget. |
+| [confirming-a-search](confirming-a-search.md) | A list is complete only after a second query has confirmed it. |
 
 ## Transfers
 
@@ -158,6 +162,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [collection-directories](collection-directories.md) | A collection owns its directory. Its handling of editions is **superseded** by [requests](requests.md) and [edition-renames](edition-renames.md). |
 | [deleting](deleting.md) | Delete removes what was named, and names the other copies. How it recognized a download is **superseded** by [download-record](download-record.md). |
 | [very-file-deletion](very-file-deletion.md) | Only the very file that the node saved is deleted without a question. |
+| [seeking-in-the-player](seeking-in-the-player.md) | The node builds the header that a browser needs to seek. |
 
 ## The node and its interfaces
 
@@ -181,6 +186,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [damaged-rows](damaged-rows.md) | A damaged row costs only itself, on the side of offering less. |
 | [row-groups](row-groups.md) | An encrypted database hides which table a row belongs to. |
 | [limits-of-hiding](limits-of-hiding.md) | What a proxy, a lock and a passphrase still do not hide. |
+| [allocator](allocator.md) | What the allocator keeps after a large command, and why that is not tuned |
 
 ## Testing
 
@@ -197,6 +203,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [promise-check](promise-check.md) | An independent check of searches, routes and downloads in 0.3.0, after [the earlier ones](measurements/earlier-promise-checks.md) |
 | [continuous-integration](continuous-integration.md) | CI compiles everything first, and then runs the suites in parallel. |
 | [known-issue-scripts](known-issue-scripts.md) | An open bug has a script on real nodes that is expected to show it. |
+| [procedure-tests](procedure-tests.md) | The manual's procedures run as tests, with its commands in the printed order. |
 
 ## Measurements
 
@@ -204,7 +211,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 
 | Subject | Files |
 | --- | --- |
-| 40,000 nodes | [The full peak](full-peak.md); [losing its busiest relays](relay-outage.md); [the first steps from 200 to 40,000](measurements/scale.md) |
+| 40,000 nodes | [The full peak](full-peak.md); [losing its busiest relays](relay-outage.md); [both after the changes to admission](full-peak-after-admission.md); [the first steps from 200 to 40,000](measurements/scale.md) |
 | 100,000 nodes | [The harder target and the evening of 40,000, in the simulator](hundred-thousand.md) |
 | What limits a fetch | [Bottlenecks and rooflines](measurements/fetch-bottlenecks.md); [under more load](measurements/limits-of-a-fetch.md); [a relay's core](measurements/relay-throughput.md) |
 | What limits a search | [Traffic against its targets](measurements/search-traffic.md); [bytes and seconds](measurements/search-limits.md); [a series at peak](measurements/series-at-peak.md) |
@@ -218,9 +225,9 @@ These are model-run. In a trial, a model that had not written a feature used it 
 
 | Subject | Trials | Reviews |
 | --- | --- | --- |
-| Protocol | | [Version 2](reviews/version-2.md), [version 3](reviews/version-3.md), [routes and weights](reviews/routes-and-weights.md) |
+| Protocol | | [Version 2](reviews/version-2.md), [version 3](reviews/version-3.md), [routes and weights](reviews/routes-and-weights.md), [unfixed promises](reviews/unfixed-promises.md) |
 | Connections | [Filters](trials/filters.md), [a shutdown](trials/shutdown.md) | |
 | Sharing and deposits | [Sharing](trials/sharing.md), [deposits](trials/deposits.md) | [Deposits](reviews/deposits.md), [their limits](reviews/deposit-limits.md) |
 | Mirrors | [Mirrors](trials/mirrors.md), [browsing](trials/browsing.md), [outdated entries](trials/catalog-review.md) | [Catalogs](reviews/catalogs.md), [the model test](reviews/mirror-model.md) |
 | Listening | [Downloads](trials/downloads.md), [the player](trials/listening.md), [devices](trials/devices.md) | |
-| The application | [Upgrades](trials/upgrade.md), [restores and the box](trials/restores-and-box.md) | [Release 0.2.0](reviews/the-application.md), [destructive operations](reviews/destructive-operations.md), [tests of known faults](reviews/known-faults.md) |
+| The application | [First use](trials/first-use.md), [upgrades](trials/upgrade.md), [restores and the box](trials/restores-and-box.md) | [Release 0.2.0](reviews/the-application.md), [destructive operations](reviews/destructive-operations.md), [tests of known faults](reviews/known-faults.md) |
