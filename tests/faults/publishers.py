@@ -29,6 +29,7 @@ class Publisher(Actor):
         self.redirect_count = 0
         self.recordings: list[Recording] = []
         self.episodes: list[Recording] = []
+        self.unconfirmed_episodes: list[Recording] = []
         self.last_release_unix_s = 0
 
     def set_up(self) -> None:
@@ -99,7 +100,9 @@ class Publisher(Actor):
         arguments = ["publish", str(episode.path), "--at", at]
         if self.try_command(f"{self.role} publish", [episode.hash], *arguments).is_ok:
             self.episodes.append(episode)
-            self.last_release_unix_s = max(self.last_release_unix_s, release_unix_s)
+        else:
+            self.unconfirmed_episodes.append(episode)
+        self.last_release_unix_s = max(self.last_release_unix_s, release_unix_s)
 
     def withdraw_episode(self) -> None:
         if self.episodes:
@@ -424,7 +427,7 @@ class Depositor(Publisher):
     def finish(self) -> None:
         super().finish()
         # The manual says to publish again what waited at the backup.
-        for episode in self.episodes:
+        for episode in self.episodes + self.unconfirmed_episodes:
             if episode.hash in self.restored_hashes:
                 self.confirm_command("", [], "publish", episode.path, "--at", "now")
         self.wait_for_custodian()
