@@ -204,8 +204,8 @@ fn every_download_of_a_backlog_completes() {
 
 #[test]
 fn played_recording_gets_the_line_before_any_number_of_downloads() {
-    for (count, kbit) in [(20, 800.0), (200, 800.0), (200, 2600.0)] {
-        check_seeds(2, |rng| {
+    for (count, kbit, seed_count) in [(20, 800.0, 9), (200, 800.0, 2), (200, 2600.0, 2)] {
+        check_seeds(seed_count, |rng| {
             let groups = [(count, 10_000_000), (1, 40_000_000)];
             let groups = groups.map(|(count, size)| (count, size, &[SLOW_HOLDER][..]));
             let scenario = build_line(rng, (Bottleneck::Holder, kbit), &groups);

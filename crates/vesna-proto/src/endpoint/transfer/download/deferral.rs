@@ -28,7 +28,7 @@ const SHARED_RATE_SHARE: f64 = 0.7;
 const AMPLE_STREAM_RATE: f64 = 32.0;
 
 /// The age of a stream's circuit from which its rate is the base of a trial.
-const STREAM_MEASUREMENT_TIME: Duration = Duration::from_secs(4);
+const STREAM_MEASUREMENT_TIME: Duration = Duration::from_secs(2);
 
 /// The time in which the others' pause must raise a stream's rate, and by which factor.
 const STREAM_TRIAL_TIME: Duration = Duration::from_secs(20);
