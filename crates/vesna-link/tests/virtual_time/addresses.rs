@@ -122,3 +122,13 @@ fn known_issue_invite_made_before_a_vpn_is_first_up_has_the_hidden_interface() {
         "known issue: the invite has the hidden interface"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a beacon has the address that the only entry reports")]
+fn known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon() {
+    let (mut network, ends) = create_star(1, 2);
+    assert!(
+        !detect_false_dial(&mut network, ends, true),
+        "known issue: a beacon has the address that the only entry reports"
+    );
+}

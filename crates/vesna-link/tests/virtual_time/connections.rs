@@ -363,3 +363,19 @@ fn handshake_passes_a_small_mtu_within_two_dials() {
         assert_connected(&mut network, ends);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a friend's record has the time of its last connection")]
+fn known_issue_record_of_a_friend_has_the_time_of_its_last_connection() {
+    let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap();
+    let (mut network, ends) = connect_pair(8, CLEAN_LINE);
+    network.nodes[1].is_running = false;
+    network.run_for(3600.0);
+    let text = serde_json::to_string(&network.get_friend(ends[0]).record).unwrap();
+    let numbers = text.split([':', ',', '}']).filter_map(|field| field.parse::<u64>().ok());
+    let mut times_s = numbers.map(|serial| serial % (1 << 53) / 1_000_000);
+    assert!(
+        times_s.all(|time_s| time_s.abs_diff(unix_time.as_secs()) > 600),
+        "known issue: a friend's record has the time of its last connection"
+    );
+}

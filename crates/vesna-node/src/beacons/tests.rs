@@ -163,3 +163,16 @@ fn mass_start_adds_few_floods() {
         assert!(expected.contains(&peak_rate), "{peak_rate} is not in {expected:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a flood of locators delays beacons")]
+fn known_issue_flood_of_locators_delays_beacons_by_hours() {
+    let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
+    let mut rng = StdRng::seed_from_u64(1);
+    schedule.schedule(start, LINK, Trigger::OwnChange);
+    let is_sent = (0..600).any(|second| {
+        let totals = QueryTotals { query_count: 1000 * second, locator_count: 1000 * second };
+        schedule.poll_beacon(start + Duration::from_secs(second), totals, &mut rng).is_some()
+    });
+    assert!(is_sent, "known issue: a flood of locators delays beacons");
+}

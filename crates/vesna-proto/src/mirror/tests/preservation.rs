@@ -353,3 +353,52 @@ fn catalog_cuts_a_text_at_255_bytes() {
     let copy = testbed.storage.find_offered(&file.hash).unwrap();
     assert!((250..=255).contains(&copy.directory.len()), "{}", copy.directory);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a seized key hides")]
+fn known_issue_seized_key_withdraws_more_by_filling_the_mirror_first() {
+    let mut testbed = create_filled_mirror();
+    testbed.remove_files(0..40, true);
+    testbed.run_for(DAY);
+    assert!(testbed.count_offered(0..40) >= 38, "known issue: a seized key hides the first copies");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a seized key renames")]
+fn known_issue_seized_key_renames_every_legacy_copy() {
+    let testbed = create_renamed_legacy_copies();
+    assert!(testbed.count_offered(0..40) >= 38, "known issue: a seized key renames legacy copies");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a seized key displaces")]
+fn known_issue_seized_key_displaces_the_last_good_shards_from_a_small_mirror() {
+    let mut testbed = Testbed::with_copies(50);
+    let good_hashes = Vec::from_iter(testbed.editor.catalog().iter_shard_hashes());
+    testbed.editor = CatalogEditor::new(100 * FOOTPRINT);
+    testbed.add_files(100..190);
+    testbed.run_for(DAY);
+    // The mirror is full of files, and the further shards take its reserve.
+    testbed.add_files(190..300);
+    let mut understated = testbed.editor.catalog().clone();
+    understated.slots.iter_mut().flatten().for_each(|entry| entry.footprint = 1);
+    testbed.publish_content(understated.encode());
+    testbed.run_for(DAY);
+    let is_restorable = good_hashes.iter().all(|hash| testbed.storage.find_offered(hash).is_some());
+    assert!(is_restorable, "known issue: a seized key displaces the last good edition");
+}
+
+#[test]
+#[should_panic(expected = "known issue: false hits")]
+fn known_issue_false_hits_keep_repair_from_a_rare_shard() {
+    let mut testbed = Testbed::new(100, 210);
+    testbed.add_files(0..200);
+    testbed.run_for(10 * MINUTE);
+    let shard_hashes = Vec::from_iter(testbed.editor.catalog().iter_shard_hashes());
+    let rare_hash = shard_hashes.into_iter().find(|hash| testbed.storage.get_state(hash).is_none());
+    // Its one holder answers, and a member adds 254 hits.
+    testbed.hit_counts.insert(rare_hash.unwrap(), 255);
+    testbed.run_for(GRACE_PERIOD);
+    let state = testbed.storage.get_state(&rare_hash.unwrap());
+    assert!(state.is_some(), "known issue: false hits keep repair from copying a rare shard");
+}

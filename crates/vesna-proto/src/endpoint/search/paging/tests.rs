@@ -170,3 +170,17 @@ fn busy_network_gets_pages_only_for_a_series_or_on_request() {
         assert_eq!(paging.end_round(true), SearchState::Paging);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: forged hits end a search before its first page")]
+fn known_issue_forged_claims_of_more_matches_prevent_paging() {
+    let flags = HitFlags { has_more: true, ..HitFlags::default() };
+    assert_eq!(run_round(&mut Paging::new(2), 0..1, 63, flags), SearchState::Paging);
+    // One true hit, and 65 forged ones.
+    let state = run_round(&mut Paging::new(2), 0..66, 62, flags);
+    assert_eq!(
+        state,
+        SearchState::Paging,
+        "known issue: forged hits end a search before its first page"
+    );
+}
