@@ -66,15 +66,14 @@ impl Replica {
         self.update_files(storage, &hashes);
     }
 
-    /// Returns the keys of each hidden recording in the custodian's `rows` that is not hidden here,
-    /// and of the visible one that has its location there.
+    /// Returns the keys of each hidden recording in the custodian's `rows` and of the visible one that
+    /// has its location there, unless the former is hidden here and the latter has an entry here.
     pub(super) fn list_unknown_corrections(&self, rows: &[ListedRow]) -> Vec<[RowKey; 2]> {
         let entries = rows.iter().filter(|listed| listed.tag.is_some());
         let entries = entries.filter_map(|listed| Some((listed.row.key, listed.row.entry()?)));
         let mut old_keys = BTreeMap::<_, Vec<RowKey>>::new();
         for (key, entry) in entries.clone() {
             if entry.is_missing_recording()
-                && !self.is_missing_recording(&key)
                 && let Some(nonce) = entry.sealed_location.get_nonce()
             {
                 old_keys.entry(nonce).or_default().push(key);
@@ -86,7 +85,9 @@ impl Replica {
             let keys = entry.sealed_location.get_nonce().and_then(|nonce| old_keys.remove(&nonce));
             keys.into_iter().flatten().map(move |old_key| [old_key, new_key])
         });
-        corrections.collect()
+        corrections
+            .filter(|[old, new]| !(self.is_missing_recording(old) && self.has_entry(new)))
+            .collect()
     }
 
     /// Gives the library those of `corrections` that the merge has taken over, as after a restore.
@@ -423,6 +424,7 @@ impl Replica {
             entry.directory_names = old.directory_names;
         } else {
             self.record_rename(&old.file.to_file_info(), &entry.file.to_file_info());
+            self.move_replaced_versions(storage, &old, &entry);
         }
         ManifestEntry {
             order: old.order,
@@ -436,6 +438,26 @@ impl Replica {
             pin_change_count: old.pin_change_count,
             rename_digest: old.rename_digest,
             ..entry
+        }
+    }
+
+    /// Gives the replaced recordings at the location of `old` that of `new`, which has its content.
+    /// Only equal locations show a correction to [`Self::list_unknown_corrections`].
+    fn move_replaced_versions(
+        &mut self,
+        storage: &impl DepositorStorage,
+        old: &ManifestEntry,
+        new: &ManifestEntry,
+    ) {
+        let nonce = old.sealed_location.get_nonce();
+        if nonce == new.sealed_location.get_nonce() {
+            return;
+        }
+        let replaced = self.iter_recordings_at(nonce).filter(|(_, entry)| {
+            entry.is_missing_recording() && storage.is_file_replaced(&entry.file.hash)
+        });
+        for key in Vec::from_iter(replaced.map(|(slot, _)| slot.record.key())) {
+            self.modify_entry(key, |entry| entry.sealed_location = new.sealed_location.clone());
         }
     }
 

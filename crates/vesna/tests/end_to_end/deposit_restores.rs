@@ -155,7 +155,6 @@ fn withdrawal_on_an_old_disk_image_keeps_later_episodes_listed() {
     assert_eq!(count_stored_files(&custodian), 3);
 }
 
-#[cfg(unix)]
 /// Releases a correction of the first episode of [`deposit_series`].
 fn release_correction(publisher: &TestNode) {
     publisher.share_file("Эфир 1.mp3", b"cut");
@@ -177,6 +176,7 @@ fn assert_correction_holds(publisher: &TestNode, stranger: &TestNode) {
     wait_until(|| get_file_state(publisher, &original) == "released");
 }
 
+#[cfg(unix)]
 #[test]
 fn old_disk_image_does_not_undo_a_correction() {
     let [mut publisher, custodian, stranger] = start_line();
@@ -200,6 +200,45 @@ fn old_copy_that_is_shared_before_the_custodian_connects_does_not_undo_a_correct
     assert_correction_holds(&restored, &stranger);
 }
 
+#[test]
+fn backup_with_a_missing_original_does_not_undo_a_correction() {
+    let [mut publisher, custodian, stranger] = start_line();
+    deposit_series(&publisher, &custodian);
+    let original = blake3::hash(b"first").to_string();
+    std::fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_until(|| get_file_state(&publisher, &original) == "withheld");
+    let mut restored = export_to_new_home(&publisher);
+    release_correction(&publisher);
+    publisher.kill();
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
+    restored.write_file("radio/Эфир 1.mp3", b"first");
+    assert_correction_holds(&restored, &stranger);
+}
+
+#[test]
+fn restore_does_not_undo_a_correction_that_was_renamed() {
+    let [mut publisher, custodian, stranger] = start_line();
+    deposit_series(&publisher, &custodian);
+    let mut restored = export_to_new_home(&publisher);
+    release_correction(&publisher);
+    let [old_path, new_path] =
+        ["radio/Эфир 1.mp3", "radio/Эфир 01.mp3"].map(|path| publisher.resolve_path(path));
+    std::fs::rename(old_path, new_path).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_until(|| publisher.expect_success(&["deposit", "files"]).contains("Эфир 01.mp3"));
+    wait_until_complete(&publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until_complete(&publisher);
+    publisher.kill();
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
+    restored.write_file("radio/Эфир 1.mp3", b"first");
+    assert_correction_holds(&restored, &stranger);
+}
+
+#[cfg(unix)]
 #[test]
 fn offline_withdrawal_on_an_old_disk_image_keeps_released_and_waiting_editions() {
     let [mut publisher, mut custodian, stranger] = start_line();
