@@ -97,6 +97,13 @@ impl Downloads {
         hashes.into_iter().for_each(|hash| self.store_playback(hash, None));
     }
 
+    /// Erases the playback of `hash` if the deleted download was its last, even if a collection lists it.
+    pub(super) fn erase_deleted_playback(&mut self, hash: ContentHash) {
+        if self.entries.playbacks.get(hash).is_some() && self.find_playable_entry(hash).is_none() {
+            self.store_playback(hash, None);
+        }
+    }
+
     fn store_playback(&mut self, hash: ContentHash, playback: Option<Playback>) {
         let playbacks = &mut self.entries.playbacks;
         match playback {

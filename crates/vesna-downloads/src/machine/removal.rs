@@ -141,9 +141,12 @@ impl Downloads {
             });
             self.decline_member(id);
         } else {
-            let has_deleted_file = entry.find_deletion().is_some();
+            let (hash, has_deleted_file) = (entry.hash, entry.find_deletion().is_some());
             self.decline_member(id);
             self.drop_entry(now, id);
+            if has_deleted_file {
+                self.erase_deleted_playback(hash);
+            }
             if let Some(id) = collection_id {
                 self.drop_emptied_collection(now, id);
                 if has_deleted_file {

@@ -86,6 +86,21 @@ fn position_is_erased_with_the_last_file_that_the_user_deletes_from_a_collection
 }
 
 #[test]
+fn position_is_erased_with_a_deleted_download_that_a_missing_collection_lists() {
+    let mut harness = Harness::new();
+    open_collection(&mut harness, 100, create_listing(0..2, None));
+    complete_episodes(&mut harness, 0..2);
+    assert!(set_position(&mut harness, 1, 20));
+    let paths = Vec::from_iter(harness.records.keys().cloned());
+    paths.iter().for_each(|path| harness.change_record(path, Some(Presence::Gone)));
+    let id = harness.download_file(0, "single.mp3");
+    assert!(set_position(&mut harness, 0, 10));
+    remove_download(&mut harness, id, Removal::DeleteFile);
+    harness.commit_changes();
+    assert_eq!(Vec::from_iter(harness.database.playbacks.keys()), [&create_hash(1)]);
+}
+
+#[test]
 fn start_erases_a_position_whose_record_a_crash_has_outlasted() {
     let mut harness = Harness::new();
     harness.download_file(1, "a.mp3");
