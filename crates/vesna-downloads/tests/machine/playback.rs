@@ -72,6 +72,22 @@ fn collection_without_any_file_keeps_its_positions_until_it_is_removed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the position")]
+fn known_issue_cleared_collection_loses_its_positions_when_it_is_moved() {
+    let mut harness = Harness::new();
+    let id = open_collection(&mut harness, 100, create_listing(0..2, None));
+    complete_episodes(&mut harness, 0..2);
+    assert!(set_position(&mut harness, 0, 10));
+    remove_download(&mut harness, id, Removal::KeepFile);
+    harness.commit_changes();
+    assert_eq!(harness.database.playbacks.len(), 1);
+    let paths = Vec::from_iter(harness.records.keys().cloned());
+    paths.iter().for_each(|path| harness.change_record(path, Some(Presence::Gone)));
+    harness.commit_changes();
+    assert_eq!(harness.database.playbacks.len(), 1, "known issue: the position is erased");
+}
+
+#[test]
 fn position_is_erased_with_the_last_file_that_the_user_deletes_from_a_collection() {
     for file_count in [1, 2] {
         let mut harness = Harness::new();

@@ -265,6 +265,20 @@ fn restore_keeps_the_catalog_that_the_mirror_has_followed_last() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the catalog's link")]
+fn known_issue_restore_over_an_older_state_returns_the_link_of_an_ended_mirror() {
+    let mut node = TestNode::start();
+    start_mirror(&node, &create_catalog(&node));
+    let get_catalog =
+        |node: &TestNode| connect_client(node).get::<Value>("mirror").unwrap()["catalog"].clone();
+    restore_across_change(&mut node, LaterSide::Backup, |node| {
+        node.expect_success(&["mirror", "quota", "0"]);
+        wait_until(|| get_catalog(node).is_null());
+    });
+    assert!(get_catalog(&node).is_null(), "known issue: the catalog's link has returned");
+}
+
+#[test]
 fn wipe_after_a_restore_deletes_the_downloads_of_either_side() {
     for side in SIDES {
         let [mut node, holder] = start_line();
