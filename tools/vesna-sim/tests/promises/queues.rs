@@ -246,6 +246,17 @@ fn downloads_behind_one_bottleneck_finish_one_after_another() {
     });
 }
 
+/// About 1 of 20 seeds shows it. The search ends at the first.
+#[test]
+#[should_panic(expected = "known issue: later downloads delay")]
+fn known_issue_later_downloads_sometimes_delay_the_older_ones() {
+    for seed in 0..400 {
+        let time_s = list_overload_times(&mut rand::SeedableRng::seed_from_u64(seed))[11];
+        assert!(time_s < 200.0, "seed {seed}: the twelfth download ends after {time_s} s");
+        assert!(time_s < 170.0, "known issue: later downloads delay the twelfth to {time_s} s");
+    }
+}
+
 /// Otherwise the newer downloads would still be pausing long after a short outage.
 #[test]
 fn downloads_that_get_no_answer_defer_no_other() {
