@@ -95,7 +95,7 @@ After each run, `doctor.py` falsifies one real reply for each rule that had a ca
 
 ## Full disks, absent disks and redirects
 
-These were added later, and CI now runs the workload. Any node's disk can be full for up to 20 s. Publishers keep their shares on a second disk, start without it, and redirect their links.
+These were added later. Any node's disk can be full for up to 20 s. Publishers keep their shares on a second disk, start without it, and redirect their links.
 A listener starts without its download disk. Two rules are new: nothing appears below an `EmptyMountPoint`, and in the end each link opens a `WholeProgramme`, with every published episode.
 
 On 311cb78, the first run violated `EmptyMountPoint` in 6 of 14 cases and `KeptDownloads` in 89 of 682. On f79cac0d, three of the first six runs failed because of the workload itself:
@@ -105,3 +105,7 @@ On 311cb78, the first run violated `EmptyMountPoint` in 6 of 14 cases and `KeptD
 - A restored depositor did not publish again what had waited at its backup, as the manual says, so two episodes stayed offline. It now does. Until then, `collection create` signs an edition without them.
 
 In those runs, every redirect was refused for want of an exported key, which only a look at the history showed. The summary now counts the successful ones.
+
+**It is not in CI.** Of 19 further runs of 120 s, five failed, one of them as a stage of CI. In the four that were examined, a depositor had restored a backup while episodes were scheduled, and those
+were missing from its later editions, or offline. The workload's repair by the manual was incomplete in three of them, and lacked `--title` in the fourth. No rule on wrong content, a withdrawal or an early
+release was violated. A run cannot be replayed, so it cannot be an expected failure either. It can join CI once a restored publisher keeps its episodes, and some dozens of runs have passed.

@@ -29,6 +29,7 @@ const MAX_ALTERNATIVE_COUNT: usize = 3 * MAX_RESULT_COUNT;
 const MAX_SOURCE_COUNT: u32 = 99;
 const MAX_NEAR_MISS_COUNT: usize = 32;
 
+#[derive(Clone)]
 pub(super) struct Hit {
     pub(super) file: Arc<FileInfo>,
     pub(super) collection: Option<Box<CollectionClaim>>,
@@ -134,6 +135,10 @@ impl Results {
             }
             if self.alternative_count < MAX_ALTERNATIVE_COUNT {
                 self.alternative_count += usize::from(known.add_alternative(other));
+            }
+            // A continuation repeats a result whose signer an earlier stream could not name yet.
+            if known.result.publisher.is_some() && previous.publisher.is_none() {
+                known.first_stream_index = None;
             }
             if known.result != previous {
                 known.mark_pending(&mut self.changes);

@@ -70,13 +70,15 @@ impl Signers {
     }
 
     /// Ends the lookups, and returns the hits that have waited for them, without their publishers.
+    /// They go on waiting, so that a continuation of the search repeats the lookups.
     pub(super) fn cancel_lookups(&mut self, context: &mut Context) -> Vec<Hit> {
         let mut hits = Vec::new();
-        for Signer { lookup, waiting_hits } in std::mem::take(&mut self.0).into_values() {
-            if let Lookup::Running(id) = lookup {
+        for Signer { lookup, waiting_hits } in self.0.values_mut() {
+            if let Lookup::Running(id) = *lookup {
                 context.resolver.cancel_task(&mut context.protocol, id);
+                *lookup = Lookup::Due(context.now);
             }
-            hits.extend(waiting_hits.into_values().map(|hit| Hit { publisher: None, ..hit }));
+            hits.extend(waiting_hits.values().map(|hit| Hit { publisher: None, ..hit.clone() }));
         }
         hits
     }

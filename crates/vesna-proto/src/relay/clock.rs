@@ -43,9 +43,13 @@ impl NetworkClock {
     /// Returns the clock of the friend on `link`, if it is far from the own one and nearer to the median.
     ///
     /// Other friends thus choose between two clocks of which one is useless, and cannot mark a query
-    /// with a date of their own.
+    /// with a date of their own. A sole friend is its own median, and so corrects nothing.
     pub(super) fn find_correcting_clock(&self, now: Time, link: LinkId) -> Option<WallClock> {
-        let &(_, clock) = self.friends.iter().find(|(other, _)| *other == link)?;
+        let &(_, clock) = self
+            .friends
+            .iter()
+            .find(|(other, _)| *other == link)
+            .filter(|_| self.friends.len() > 1)?;
         let (friend_s, own_s) = (clock.read(now), self.own.read(now));
         let is_nearer = |median_s: u64| friend_s.abs_diff(median_s) < own_s.abs_diff(median_s);
         (friend_s.abs_diff(own_s) > MAX_HARMLESS_ERROR_S && is_nearer(self.get_unix_time(now)))
@@ -113,6 +117,7 @@ mod tests {
         for (own_s, friend_times_s, expected) in [
             (WRONG_S, &[UNIX_S, UNIX_S][..], Some(UNIX_S)),
             (UNIX_S, &[WRONG_S, UNIX_S], None),
+            (UNIX_S, &[WRONG_S], None),
             (UNIX_S, &[UNIX_S + 600, WRONG_S, WRONG_S], None),
         ] {
             let clock = create_clock(own_s, friend_times_s);

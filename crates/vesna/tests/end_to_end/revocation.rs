@@ -255,6 +255,17 @@ fn search_names_a_signer_only_if_a_lookup_finds_no_revocation() {
 }
 
 #[test]
+fn continued_search_names_the_signer_whose_lookup_its_timeout_has_ended() {
+    let [publisher, listener] = &start_line();
+    let link = get_stable_link(&publish_episode(publisher, "1.mp3"));
+    listener.expect_success(&["publisher", "add", "Архив", &link]);
+    let lines = listener.expect_success(&["search", "эфир", "collection", "--timeout", "8"]);
+    assert!(!lines.contains("signed by"), "{lines}");
+    let lines = listener.expect_success(&["search", "эфир", "collection", "--more"]);
+    assert!(lines.contains("  signed by Архив "), "{lines}");
+}
+
+#[test]
 fn saved_revocation_says_whether_it_ends_the_links() {
     let node = crate::harness::TestNode::start();
     node.share_file("News/1.mp3", b"first");
