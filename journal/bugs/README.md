@@ -43,6 +43,9 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [A recording starts late just after a batch](recording-starts-late-after-a-batch.md) | `recording_starts_late_just_after_a_batch` |
 | [A repeated link fetched nothing after its directory was deleted](repeated-link-fetches-no-deleted-directory.md) | `repeated_link_does_not_fetch_a_deleted_directory` |
 | [A mirror of the whole archive exceeds its target for memory](whole-mirror-exceeds-memory-target.md) | `copies_of_the_whole_archive_exceed_the_memory_target` |
+| [After a restore, an edition omits an episode that the custodian has released](edition-after-a-restore-omits-a-scheduled-episode.md) | `edition_after_a_restore_omits_a_scheduled_episode` |
+| [Later downloads sometimes delay the older ones](later-downloads-delay-older-ones.md) | `later_downloads_sometimes_delay_the_older_ones` |
+| [One of 2,000 downloads on a busy relay breaks as congested](one-download-is-congested-on-a-busy-relay.md) | None |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
@@ -356,6 +359,8 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [The wipe during a passphrase change deleted no download](wipe-during-a-rewrite-deletes-no-download.md)
 - [A file that was written under another name was offered unfinished](writer-under-another-file-name.md)
 - [A wrong clock reset the quota of a month that had begun under a fast clock](wrong-clock-resets-a-quota-after-a-fast-clock.md)
+- [Delete kept the position of a recording that a missing collection lists](delete-keeps-the-position-of-an-episode-of-a-missing-collection.md)
+- [A played recording had a fifth of a slow line for its first seconds](played-recording-waits-for-its-trial.md)
 
 ## Ended in 0.3.0
 
