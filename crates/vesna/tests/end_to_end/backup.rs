@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use vesna::api::Client;
 
 use crate::deposits::{get_status, start_deposit, wait_for_deposit};
-use crate::harness::{TestNode, start_line, wait_until};
+use crate::harness::{TestNode, allocate_port, start_line, wait_until};
 
 pub(crate) const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
@@ -32,8 +32,9 @@ pub(crate) fn export_to_new_home(node: &TestNode) -> TestNode {
 }
 
 pub(crate) fn import_and_run(node: &mut TestNode) {
+    let address = format!("127.0.0.1:{}", allocate_port());
     node.expect_success(
-        &[&["backup", "import", "backup", "--listen", "127.0.0.1"][..], &PASSPHRASE].concat(),
+        &[&["backup", "import", "backup", "--listen", &address][..], &PASSPHRASE].concat(),
     );
     node.run(&PASSPHRASE);
 }
