@@ -106,6 +106,6 @@ On 311cb78, the first run violated `EmptyMountPoint` in 6 of 14 cases and `KeptD
 
 In those runs, every redirect was refused for want of an exported key, which only a look at the history showed. The summary now counts the successful ones.
 
-**It is not in CI.** Of 19 further runs of 120 s, five failed, one of them as a stage of CI. In the four that were examined, a depositor had restored a backup while episodes were scheduled, and those
+**It is not in CI.** Of 20 further runs of 120 s, five failed, one of them as a stage of CI. In the four that were examined, a depositor had restored a backup while episodes were scheduled, and those
 were missing from its later editions, or offline. The workload's repair by the manual was incomplete in three of them, and lacked `--title` in the fourth. No rule on wrong content, a withdrawal or an early
 release was violated. A run cannot be replayed, so it cannot be an expected failure either. It can join CI once a restored publisher keeps its episodes, and some dozens of runs have passed.

@@ -46,6 +46,7 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [After a restore, an edition omits an episode that the custodian has released](edition-after-a-restore-omits-a-scheduled-episode.md) | `edition_after_a_restore_omits_a_scheduled_episode` |
 | [Later downloads sometimes delay the older ones](later-downloads-delay-older-ones.md) | `later_downloads_sometimes_delay_the_older_ones` |
 | [One of 2,000 downloads on a busy relay breaks as congested](one-download-is-congested-on-a-busy-relay.md) | None |
+| [A second entry is skipped by a repeated search](second-entry-is-skipped.md) | `repeated_search_skips_the_second_entry` |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
@@ -361,6 +362,8 @@ What remains of these is among the known issues too. The [threat model](../../do
 - [A wrong clock reset the quota of a month that had begun under a fast clock](wrong-clock-resets-a-quota-after-a-fast-clock.md)
 - [Delete kept the position of a recording that a missing collection lists](delete-keeps-the-position-of-an-episode-of-a-missing-collection.md)
 - [A played recording had a fifth of a slow line for its first seconds](played-recording-waits-for-its-trial.md)
+- [A continued search was complete without the known publisher](continued-search-lacks-the-publisher.md)
+- [A searcher adopted the wrong clock of its only friend](sole-friend-sets-a-wrong-clock.md)
 
 ## Ended in 0.3.0
 

@@ -9,4 +9,4 @@ empty list. So do eight searches at once, and any search for a file of a standby
 
 **Fix.** None was attempted. Ignoring the queries that were sent through that entry should end the first case.
 
-**Test.** None yet.
+**Test.** `tests/known-issues/repeated_search_skips_the_second_entry.py`, expected to fail.
