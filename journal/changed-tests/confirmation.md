@@ -12,7 +12,7 @@ See [the decision](../confirming-a-search.md).
 | `late_hit_with_more_matches_withdraws_the_claim_at_once` | The hit is 13 s late instead of 7, since the list is first complete after 12 s. |
 | `hit_after_a_long_silence_starts_another_round` | It asserted `complete` after one round, and tested a sign of loss that is deleted. Every sample now has another round: `sample_is_complete_only_after_a_check_that_returns_its_probes_and_nothing_else`. |
 | `every_node_handles_each_query_exactly_once` | It counts 100 queries instead of 90: the ten searches with a hit have a second one too. |
-| `full_filters_drop_queries_and_repeat_none` | The searchers stop their searches after 9 s. One whose second query is dropped now sends further ones, into entries that have expired, and its own node then keeps it for `--more`. The limits and the time of the checks are unchanged. |
+| `full_filters_drop_queries_and_repeat_none` | The searchers stop their searches after 20 s. One whose second query is dropped is now incomplete, and its own node keeps it for `--more`. A version with 9 s passed only because it hid a defect of the filter, as two independent reviews found, and is undone. The limits and the time of the checks are unchanged. |
 | `search_names_the_signer_and_only_opening_the_edition_verifies_it` | It asserted the mark on a revoked edition. `search_names_a_signer_only_if_a_lookup_finds_no_revocation` requires it before the revocation, and its absence after. |
 | `relay_outside_the_flood_sends_four_batches_a_second_on_each_link` | It assumed that the relay has left the flood after 15 s, which two random intervals of up to 10 s do not promise. With other times of the queries, one seed left after 16 s. It now waits for that; the limit is unchanged. |
 

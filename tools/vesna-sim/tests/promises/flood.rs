@@ -149,13 +149,12 @@ fn full_filters_drop_queries_and_repeat_none() {
         let tuning = Tuning { filter_bucket_count: 8, ..Tuning::default() };
         let mut network = start_tuned_network(rng, &scenario, &tuning);
         // A search whose confirmation is dropped is incomplete, and its own node keeps it for its reader.
-        // Its further queries would also take the entries that expire from now on.
-        network.run_for(to_duration(9.0));
+        network.run_for(to_duration(20.0));
         for node in 0..NODE_COUNT {
             let (protocol, _) = network.node_mut(node).protocol_mut().unwrap();
             (1..=300).for_each(|number| protocol.stop_search(SearchId(number)));
         }
-        network.run_for(to_duration(71.0));
+        network.run_for(to_duration(60.0));
         for node in 0..NODE_COUNT {
             let seen_count = get_stats(&network, node).seen_query_count;
             assert!((64..=128).contains(&seen_count), "{seen_count} queries at node {node}");
