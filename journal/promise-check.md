@@ -166,3 +166,61 @@ that marked a queue of 0.5 s and then withheld cells got its locator without the
 The anonymity benchmark has no guesser for this probe, so how often the probe would name a user is unknown.
 
 The review of the checker's rule for months is in [changed tests](changed-tests/checker-months.md).
+
+## The repeat on a quiet machine
+
+Real processes ran on 32 cores that did nothing else, with an unchanged checker. These are all of the runs, and each ran once.
+
+### Faults, before and after the fixes
+
+`faults --nodes 400 --duration-s 120 --fetch-load 3 --steady-rate-mbit 6` ran on the `dist` builds of f79cac0d and 2e7efd24 in turn. **No rule was violated.**
+CPU is the machine's share over the whole command, with its set-up. Recall is the checker's.
+
+| Seed | Commit | CPU, % | Recall, % | Fetch rate, Mbit/s: 5th percentile; median | Downloaders' breaks; as `timeout` | Slowest report, s | Largest node, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | f79cac0d | 39 | 99.61 | 0.18; 9.04 | 181; 2 | 6.5 | 46.8 |
+| 1 | 2e7efd24 | 38 | 99.66 | 0.23; 9.03 | 171; 0 | 7.9 | 45.8 |
+| 2 | f79cac0d | 45 | 99.53 | 0.06; 6.69 | 608; 1 | 8.2 | 45.2 |
+| 2 | 2e7efd24 | 44 | 99.44 | 0.06; 7.25 | 613; 0 | 8.1 | 44.6 |
+| 3 | f79cac0d | 38 | 99.52 | 0.91; 8.31 | 225; 15 | 13.8 | 46.9 |
+| 3 | 2e7efd24 | 40 | 99.40 | 1.11; 8.11 | 234; 16 | 13.8 | 47.7 |
+
+Recall is about 0.1 points lower on two of the three seeds, and the mean node needs 0.6 MB more on each. The rates show no clear change.
+
+### The cost of confirming searches
+
+`peak --nodes 200 --duration-s 60 --measure-from-s 15 --seed 4` ran on `release` builds, at about 20% CPU, and violated no rule. It is one pair of runs, whose commits differ in more than the confirmation.
+
+| Commit | Recall, % | Latency, s: median; 95th percentile | `sent_search_bytes`, MB | Largest node, MB |
+| --- | --- | --- | --- | --- |
+| f79cac0d | 99.95 | 1.12; 1.80 | 1,170 | 44.2 |
+| d2a53b00 | 99.96 | 1.11; 1.81 | 1,179 | 44.6 |
+
+Search traffic rose by 0.7%. But `own_query_count` was 24,135 in both, so these runs do not show that any second query was sent, nor what one costs.
+
+### The flooder at its full rate
+
+`flooder --nodes 200 --duration-s 105 --measure-from-s 15 --fetch-load 2 --sparse 4 --seed 1` ran on the `release` build of d2a53b00. The nodes sent over 77,700 of about 78,000 planned queries,
+no search failed, no circuit broke, and the harness was at most 0.04 s late.
+
+| Copies | CPU, % | Recall, %: up to the peak; under overload; from 30 s after it | Broad searches' results, % | Fetch rate, Mbit/s: 5th percentile; median | Largest node, MB | Violated |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 23 | 93.91; 74.73; 78.94 | 100 | 0.03; 6.08 | 62.1 | **`Recall`; `BoundedNodes` on 7 nodes** |
+| `--mirrors placed` | 42 | 100; 100; 100 | 98.29 | 6.07; 16.93 | 77.2 | **`BoundedNodes` on 21 nodes** |
+
+- Without copies, recall was already 66 to 74% between 10 and 40 s, before the flood. That resembles the earlier run's slow holder, but the cause was not examined.
+- The checker's bound is that of `dist`, and `release` may take 5 MB more. Six and ten nodes used over 55 MB. The six largest were the same in both runs, presumably the flooder's.
+- The checker took the flood for an overload, so its 95% beside one flooder had no case.
+
+### Timeouts without a fault
+
+`peak --nodes 400 --load 4 --broad-share 0.3 --fetch-load 0.75 --steady-rate-mbit 6 --duration-s 90 --measure-from-s 20` ran on the same build. **It does not fit 32 cores,** which were 99% busy,
+so it does not settle why circuits [break as `timeout`](bugs/timeout-without-a-fault.md).
+
+| Seed | Harness late, s | Failed searches | Recall, % | Breaks at both ends | `link_down_count` | Largest node, MB | Violated, beside `PunctualHarness` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 19.7 | 43,898 | 18.80 | none | 2 | 59.9 | **`NoStall` 49 times, `BoundedNodes` 51, `NoFailure` once** |
+| 2 | 22.7 | 42,480 | 19.74 | 3 `timeout`, 2 `link_down`, 8 `congested` | 21 | 60.0 | **`NoStall` 88 times, `BoundedNodes` 87, `ValidRoutes` 5** |
+
+The `NoFailure` is the harness's: it had no file descriptor left to read a delivered file. Each run dropped over 5 million cells, and the median fetch got nothing. On seed 2, the kernel dropped 881 datagrams,
+and links went down without a fault. That suggests nodes without CPU time, but does not prove it. A run with `--dilation 2` would separate the machine from the protocol.

@@ -12,4 +12,4 @@
 checker's 95% in those seconds. With `--mirrors placed` it is 100%, but broad searches then get 79% of their expected results. Each is one seed.
 
 One run of real processes proves nothing: it had debug builds on a machine at 99% CPU, and a harness that was 2.9 s late. Its recall beside the flooder was 88%, and it violated `PunctualHarness`, `Recall` and `BoundedNodes`.
-So 99% beside a flooder is still not shown.
+[On a quiet machine](../promise-check.md#the-flooder-at-its-full-rate), 200 nodes had 100% with placed copies, and 75% without them.
