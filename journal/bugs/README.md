@@ -47,6 +47,7 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [Later downloads sometimes delay the older ones](later-downloads-delay-older-ones.md) | `later_downloads_sometimes_delay_the_older_ones` |
 | [One of 2,000 downloads on a busy relay breaks as congested](one-download-is-congested-on-a-busy-relay.md) | None |
 | [A second entry is skipped by a repeated search](second-entry-is-skipped.md) | `repeated_search_skips_the_second_entry` |
+| [A restore undoes a correction that was renamed](old-disk-undoes-a-correction-at-the-custodian.md) | `restore_undoes_a_correction_that_was_renamed` |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design

@@ -10,11 +10,12 @@ An old disk image did the same, and so did `deposit recover` of the wrong one of
 **Fix.** A merge that hides a recording whose location a visible one has gives the library that correction, before the library is applied to the manifest. Only a command that names the file ends it. The manifest's format is unchanged.
 
 An independent test of that fix found two more cases. A backup that had the old version as missing made the merge skip it, so the merge now also takes a correction whose new version it did not know.
-A rename of the correction separated the two locations, so a replaced version now takes its successor's location.
+A rename of the correction separates the two locations, and **that case is open:** `known_issue_restore_undoes_a_correction_that_was_renamed`. We gave a replaced version its successor's location, and undid
+that after a further independent test: the withdrawal of the directory that a correction had left then missed the uncut version, which was served without any fault. Marking the old entry itself would
+cover both, and changes the manifest.
 
 **Rejected.** Deciding that at each update, which cannot tell a restored node from one whose user has undone the correction. Treating it as a withdrawal, which would also hide the corrected version at that path.
 
-**Cost.** A correction whose new version was deleted afterwards leaves no trace in the manifest, so its old version counts as missing. So does one that an earlier release has renamed.
-A withdrawal of the directory that a correction has left no longer names its hidden old version, and one of its new directory does.
+**Cost.** A correction whose new version was deleted afterwards leaves no trace in the manifest, so its old version counts as missing.
 
 **Test.** `procedures::lost_disk_with_a_custodian_and_an_old_copy_of_the_recordings`, and `deposit_restores::…_does_not_undo_a_correction…`.

@@ -424,7 +424,6 @@ impl Replica {
             entry.directory_names = old.directory_names;
         } else {
             self.record_rename(&old.file.to_file_info(), &entry.file.to_file_info());
-            self.move_replaced_versions(storage, &old, &entry);
         }
         ManifestEntry {
             order: old.order,
@@ -438,26 +437,6 @@ impl Replica {
             pin_change_count: old.pin_change_count,
             rename_digest: old.rename_digest,
             ..entry
-        }
-    }
-
-    /// Gives the replaced recordings at the location of `old` that of `new`, which has its content.
-    /// Only equal locations show a correction to [`Self::list_unknown_corrections`].
-    fn move_replaced_versions(
-        &mut self,
-        storage: &impl DepositorStorage,
-        old: &ManifestEntry,
-        new: &ManifestEntry,
-    ) {
-        let nonce = old.sealed_location.get_nonce();
-        if nonce == new.sealed_location.get_nonce() {
-            return;
-        }
-        let replaced = self.iter_recordings_at(nonce).filter(|(_, entry)| {
-            entry.is_missing_recording() && storage.is_file_replaced(&entry.file.hash)
-        });
-        for key in Vec::from_iter(replaced.map(|(slot, _)| slot.record.key())) {
-            self.modify_entry(key, |entry| entry.sealed_location = new.sealed_location.clone());
         }
     }
 

@@ -71,11 +71,6 @@ pub trait DepositorStorage {
     /// `corrections` has the hash and the size of one, and the hash of its successor.
     fn exclude_replaced_files(&self, _corrections: &[(ContentHash, u64, ContentHash)]) {}
 
-    /// Returns whether a correction has replaced `hash`, and no command has named it since.
-    fn is_file_replaced(&self, _hash: &ContentHash) -> bool {
-        false
-    }
-
     /// Returns the directory of the recording `file`, in any encoding, if that is known.
     fn find_directory(&self, file: &LibraryFile) -> Option<Vec<u8>> {
         Some(file.file.directory.as_bytes().to_vec())

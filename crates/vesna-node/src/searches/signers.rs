@@ -19,6 +19,9 @@ use crate::{Resolution, Resolved, StableLink};
 /// The time from a hit to its lookup, which must not show the hit's sender its distance.
 const LOOKUP_DELAY_S: Range<f64> = 1.0..3.0;
 
+/// The most lookups of one key. A search whose every timeout is shorter than a lookup must still end.
+const MAX_LOOKUP_COUNT: u8 = 2;
+
 /// The lookups of one search, by the key that has signed the hits.
 #[derive(Default)]
 pub(super) struct Signers(HashMap<PublisherKey, Signer>);
@@ -26,6 +29,8 @@ pub(super) struct Signers(HashMap<PublisherKey, Signer>);
 struct Signer {
     lookup: Lookup,
     waiting_hits: BTreeMap<ContentHash, Hit>,
+    /// The lookups that the end of a stream has cancelled.
+    cancelled_count: u8,
 }
 
 enum Lookup {
@@ -39,7 +44,11 @@ impl Signers {
     pub(super) fn add_hit(&mut self, context: &mut Context, key: PublisherKey, hit: Hit) {
         let signer = self.0.entry(key).or_insert_with(|| {
             let delay = Duration::from_secs_f64(context.rng.random_range(LOOKUP_DELAY_S));
-            Signer { lookup: Lookup::Due(context.now + delay), waiting_hits: BTreeMap::new() }
+            Signer {
+                lookup: Lookup::Due(context.now + delay),
+                waiting_hits: BTreeMap::new(),
+                cancelled_count: 0,
+            }
         });
         signer.waiting_hits.insert(hit.file.hash, hit);
     }
@@ -47,7 +56,7 @@ impl Signers {
     /// Starts the lookups that are due, and returns the hits whose lookups have finished.
     pub(super) fn poll_hits(&mut self, context: &mut Context) -> Vec<Hit> {
         let mut hits = Vec::new();
-        for (&key, Signer { lookup, waiting_hits }) in &mut self.0 {
+        for (&key, Signer { lookup, waiting_hits, .. }) in &mut self.0 {
             match lookup {
                 Lookup::Due(at) if *at <= context.now => {
                     let statements = find_statements(context, key);
@@ -73,13 +82,15 @@ impl Signers {
     /// They go on waiting, so that a continuation of the search repeats the lookups.
     pub(super) fn cancel_lookups(&mut self, context: &mut Context) -> Vec<Hit> {
         let mut hits = Vec::new();
-        for Signer { lookup, waiting_hits } in self.0.values_mut() {
+        for Signer { lookup, waiting_hits, cancelled_count } in self.0.values_mut() {
             if let Lookup::Running(id) = *lookup {
                 context.resolver.cancel_task(&mut context.protocol, id);
                 *lookup = Lookup::Due(context.now);
+                *cancelled_count += 1;
             }
             hits.extend(waiting_hits.values().map(|hit| Hit { publisher: None, ..hit.clone() }));
         }
+        self.0.retain(|_, signer| signer.cancelled_count < MAX_LOOKUP_COUNT);
         hits
     }
 

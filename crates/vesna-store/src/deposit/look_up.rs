@@ -118,10 +118,6 @@ impl DepositorStorage for DepositStore {
         self.sources.library.exclude_replaced_contents(corrections);
     }
 
-    fn is_file_replaced(&self, hash: &ContentHash) -> bool {
-        self.sources.library.is_content_replaced(hash)
-    }
-
     fn find_directory(&self, file: &LibraryFile) -> Option<Vec<u8>> {
         let Location { path, .. } = Location::decode(&file.location)?;
         Some(path.parent()?.as_os_str().as_encoded_bytes().to_vec())

@@ -266,6 +266,17 @@ fn continued_search_names_the_signer_whose_lookup_its_timeout_has_ended() {
 }
 
 #[test]
+fn search_ends_although_each_timeout_is_shorter_than_the_signers_lookup() {
+    let [publisher, listener] = &start_line();
+    let link = get_stable_link(&publish_episode(publisher, "1.mp3"));
+    listener.expect_success(&["publisher", "add", "Архив", &link]);
+    listener.expect_success(&["search", "эфир", "collection", "--timeout", "8"]);
+    let arguments = ["search", "эфир", "collection", "--timeout", "8", "--more"];
+    let is_continued = || listener.build_command(&arguments).output().unwrap().status.success();
+    assert!(!(0..8).all(|_| is_continued()), "the search can be continued for ever");
+}
+
+#[test]
 fn saved_revocation_says_whether_it_ends_the_links() {
     let node = crate::harness::TestNode::start();
     node.share_file("News/1.mp3", b"first");
